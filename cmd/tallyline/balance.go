@@ -27,6 +27,9 @@ steward's can read it too.`,
 		if err != nil {
 			return nil, err
 		}
+		if view.SalesOnly {
+			return nil, cli.Errorf(protocol.NotAllowed, "a till for staff sees only sales and their refunds; ask on another device, or with the recovery key")
+		}
 		if s.device == nil {
 			return balanceOf(view, 0), nil
 		}

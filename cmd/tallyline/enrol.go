@@ -68,7 +68,7 @@ If the committee has lost the device in DIR, this adds it again, with --recovery
 	flags.Func("replace", "the number of a `DEVICE` that this one replaces, or all; repeat it for several", a.replace)
 	// --receive-only keeps whoever holds the till from spending. It is off since such a device cannot even refund. Turn it on
 	// for a till that staff use. Its gain was not measured; journal/market-day.md has what trying such tills showed.
-	flags.BoolVar(&a.ReceiveOnly, "receive-only", false, "make a till for staff, which takes payments and can never pay")
+	flags.BoolVar(&a.ReceiveOnly, "receive-only", false, "make a till for staff, which takes payments, sees only sales and their refunds, and can never pay")
 	a.signal.register(cmd)
 	online(draftable(cmd), byRecovery|byStewards|onAccount, a.run)
 	cmd.MarkFlagsOneRequired("device", "public-key")

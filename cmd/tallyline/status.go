@@ -111,6 +111,9 @@ func statusCommand() *cobra.Command {
 		s, err := d.Status()
 		heard, _ := openHistory(folderOf(cmd)).Heard() // the device's own status does not need it
 		full := fullStatus{statusOf(s), heard.Account}
+		if heard.Account != nil && heard.Account.SalesOnly {
+			full.LastSeen = nil
+		}
 		full.notices = noticesOf(d)
 		return full, err
 	})

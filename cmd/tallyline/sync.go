@@ -61,7 +61,7 @@ func syncCommand() *cobra.Command {
 			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal,
 			Balance: r.Synced.Balance, Paid: r.Settled.Paid, Refused: r.Settled.Refused, HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
-		if r.Account != nil {
+		if r.Account != nil && !r.Account.SalesOnly {
 			result.Balance = &r.Account.Balance
 		}
 		result.notices = noticesOf(s.device)

@@ -76,8 +76,21 @@ func (w *Wallet) HasNews(ctx context.Context, _ None) (moved bool, err error) {
 	if w.history.Behind() { // the balance that it has may count a payment that it has not heard of
 		return true, nil
 	}
+	if heard.Account.SalesOnly {
+		return w.hasSaleSince(ctx, heard.Account.Height)
+	}
 	account, err := w.readAccount(ctx)
 	return err == nil && account.Height > heard.Account.Height && account.Balance != heard.Account.Balance, err
+}
+
+// hasSaleSince is HasNews for a till for staff, which is not told the balance.
+func (w *Wallet) hasSaleSince(ctx context.Context, height uint64) (found bool, err error) {
+	err = w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		view, err := c.ReaderOf(w.device).Read(ctx, protocol.Query{Kind: protocol.QueryStatement, Account: w.account(), Newest: true, Since: height, Limit: 1})
+		found = err == nil && view.Statement != nil && len(view.Statement.Entries) > 0
+		return err
+	})
+	return found, err
 }
 
 // A Carry is how much the device should carry from now on, as typed, or "auto".

@@ -26,6 +26,7 @@ const (
 type View struct {
 	Phase        Phase  `json:"phase"`
 	Cooperative  string `json:"cooperative"`
+	Rules        int    `json:"rules"` // their version, as far as the device knows
 	MayStartOver bool   `json:"mayStartOver"`
 	Unconfirmed  int    `json:"unconfirmed"`
 
@@ -71,7 +72,7 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	}
 	notices = slices.DeleteFunc(notices, func(n device.Notice) bool { return n.Kind == device.DeviceStopped }) // Stopped says it for good
 	v := View{
-		Phase: w.phase(book, status), Cooperative: w.config.Roster.Charter.Name,
+		Phase: w.phase(book, status), Cooperative: w.config.Roster.Charter.Name, Rules: w.device.Roster().Committee().Rules,
 		MayStartOver: erasable(book, status, notices), Unconfirmed: unconfirmed(status),
 	}
 	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired

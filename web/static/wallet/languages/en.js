@@ -62,7 +62,8 @@ export default {
     kinds: { iPhone: "iPhone", iPad: "iPad", phone: "Phone", tablet: "Tablet", computer: "Computer" },
     deviceNameHint: "It helps you tell your devices apart, for example if one is lost.",
     staff: "Is it a till for your staff?",
-    receiveOnly: { label: "It only takes payments", detail: "It can never pay or refund. It still shows your balance and history." },
+    receiveOnly: { label: "It only takes payments", detail: "It can never pay or refund. It shows your sales and their refunds, but not your balance or what you pay." },
+    seesAll: "It can never pay or refund. It still shows your whole history, until the stewards bring in the cooperative's newer rules.",
     replaces: "Does it replace a device that is lost, broken or wiped?",
     carries: (amount) => `${amount} on it`,
     replacesHint: "Tick only those that are gone. They are reported lost, and the credit on them is tied up.",
@@ -403,10 +404,9 @@ export default {
 
   lost: {
     title: "Report it lost",
-    what: (name, amount) => [
-      `“${name}” will never get more credit, and you can add another device in its place.`,
-      `Whoever has it may still be able to spend up to ${amount}. The credit on it is tied up, and you will see next how it can come back.`,
-    ],
+    what: (name) => `“${name}” will never get more credit, and you can add another device in its place.`,
+    risk: (amount) => `Whoever has it may still be able to spend up to ${amount}. The credit on it is tied up, and you will see next how it can come back.`,
+    unknownRisk: "Whoever has it may still be able to spend what is on it.",
     next: "Scan my recovery sheet",
   },
 

@@ -62,7 +62,8 @@ export default {
     kinds: { iPhone: "iPhone", iPad: "iPad", phone: "Teléfono", tablet: "Tableta", computer: "Ordenador" },
     deviceNameHint: "Te ayuda a distinguir tus dispositivos, por ejemplo si pierdes uno.",
     staff: "¿Es una caja para tu personal?",
-    receiveOnly: { label: "Solo sirve para cobrar", detail: "Nunca puede pagar ni devolver. Sí muestra tu saldo y tu historial." },
+    receiveOnly: { label: "Solo sirve para cobrar", detail: "Nunca puede pagar ni devolver. Muestra tus ventas y sus devoluciones, pero no tu saldo ni lo que pagas." },
+    seesAll: "Nunca puede pagar ni devolver. Sí muestra todo tu historial, hasta que los gestores activen las normas nuevas de la cooperativa.",
     replaces: "¿Sustituye a un dispositivo perdido, roto o borrado?",
     carries: (amount) => `Tiene ${amount}`,
     replacesHint: "Marca solo los que ya no tienes. Se dan por perdidos, y su crédito queda retenido.",
@@ -403,10 +404,9 @@ export default {
 
   lost: {
     title: "Darlo por perdido",
-    what: (name, amount) => [
-      `«${name}» no recibirá más crédito, y podrás añadir otro dispositivo en su lugar.`,
-      `Quien lo tenga quizá pueda gastar todavía hasta ${amount}. Su crédito queda retenido, y a continuación verás cómo recuperarlo.`,
-    ],
+    what: (name) => `«${name}» no recibirá más crédito, y podrás añadir otro dispositivo en su lugar.`,
+    risk: (amount) => `Quien lo tenga quizá pueda gastar todavía hasta ${amount}. Su crédito queda retenido, y a continuación verás cómo recuperarlo.`,
+    unknownRisk: "Quien lo tenga quizá pueda gastar todavía lo que lleva.",
     next: "Escanear mi hoja de recuperación",
   },
 

@@ -32,11 +32,12 @@ export function elsewhere() {
   const held = state.tiedUp.amount;
   // The last view's own figure would miss a top-up since then, and this device's credit once it has expired.
   const free = state.balance - lowest() - state.remaining - others - held;
-  return { others, free: noTopUps() || state.receiveOnly ? 0 : Math.max(0, free), held };
+  return { others, free: noTopUps() ? 0 : Math.max(0, free), held };
 }
 
 export function funds() {
   const page = { title: t.funds.title, back: "home", watch: () => [state.funds, state.remaining, state.payments, state.want] };
+  if (state.receiveOnly) return { ...page, body: notice("info", t.home.receiveOnly) };
   if (!state.funds) return { ...page, body: notice("info", t.funds.unknown) };
   const { set_limit: limit, advanced, dues_owed: dues, time, devices } = state.funds;
   const [tied, others] = [devices.filter(isTied), devices.filter(isOther)];
@@ -46,7 +47,7 @@ export function funds() {
     shares({ here: state.remaining, ...elsewhere() }),
     h("p.small.soft", {}, t.funds.moves),
     tied.length > 0 && section(t.funds.shares.held, list(tied.map((d) => deviceRow(d, whyTied(d)))), waysBack(state.tiedUp)),
-    !state.receiveOnly && list([carryRow()]),
+    list([carryRow()]),
     others.length > 0 && section(t.funds.shares.others, list(others.map((d) => deviceRow(d, until(d))))),
     unconfirmed.length > 0 && section(t.funds.unconfirmed, list(unconfirmed)),
     section(t.funds.account,

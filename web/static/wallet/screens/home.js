@@ -28,7 +28,7 @@ export function home() {
     body: [
       stoppage(),
       state.dropped && link("rejoin", "", t.rejoin.title),
-      purse(),
+      state.receiveOnly ? staffPurse() : purse(),
       actions(),
       warnings(),
       section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
@@ -49,6 +49,9 @@ function syncButton() {
   return h("button.button.plain.sync", props, chip(...linkLooks[link], label));
 }
 
+/** A till for staff shows no more of the account than its sales. */
+const staffPurse = () => h("section.purse", {}, h("p", {}, t.home.receiveOnly), h("a.spread", { href: "#takings" }, t.takings.title, icon("next")));
+
 function purse() {
   const line = (label, amount, sign) => amount > 0 && h("div.spread", {}, h("dt", {}, label), h("dd.figure", {}, money(amount, sign)));
   const { others, free, held } = elsewhere();
@@ -64,7 +67,7 @@ function purse() {
     h("h2", {}, t.home.balance),
     h("p.figure", {}, h("span", { id: "balance" }, state.funds ? money(state.balance) : "…"), h("small", {}, t.unit)),
     state.funds?.set_limit > 0 && h("p.small", {}, t.home.downTo(money(-state.funds.set_limit))),
-    state.receiveOnly ? h("p.can-pay", {}, t.home.receiveOnly) : h("div.can-pay", {},
+    h("div.can-pay", {},
       h("h2", {}, t.home.canSpend),
       h("p.figure", { id: "remaining" }, money(state.remaining)),
       state.remaining > 0 && h("p.small", {}, t.home[state.worksOffline ? "until" : "untilWithSignal"](deadline(state.expires))),
