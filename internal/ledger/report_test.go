@@ -119,6 +119,7 @@ func TestTradeIsCountedInTheMonthThatConfirmsIt(t *testing.T) {
 
 func TestTradeTellsSalesFromRefundsAndTotalsTheCooperativesMoney(t *testing.T) {
 	w := newWorld(t)
+	w.wait(1)
 	ada, shop := w.open(1000_00, 1), w.open(100_00, 1)
 	phone, till := ada.phones[0], shop.phones[0]
 	phone.sync(500_00)
@@ -128,7 +129,7 @@ func TestTradeTellsSalesFromRefundsAndTotalsTheCooperativesMoney(t *testing.T) {
 	till.Add(p.Entry{To: ada.id, Amount: 14_50, Refund: p.SpendID{Device: phone.Device, Seq: 1}})
 	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Share: 20_00}})
 	phone.sync(1)
-	till.sync(0)
+	till.sync(1)
 	w.order(p.Action{Kind: p.CloseAccount, Account: ada.id})
 	w.order(p.Action{Kind: p.CloseAccount, Account: shop.id})
 	for _, action := range []p.Action{
