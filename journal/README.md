@@ -107,6 +107,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Callers with no key](callers-with-no-key.md) | A full node takes places and memory back from whoever has stalled, and then from crowded networks. |
 | [The stewards' inbox](inbox.md) | The ledger gathers signatures and notes results, but an order is still submitted as before. |
 | [Reports](reports.md) | A report scans the accounts, 25,000 at a time. There is no index for each sync to update. |
+| [Changing what answers say](truthful-screens.md) | Work it out from what is told, else ask a new question, and change an answer only under new rules. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
