@@ -171,7 +171,7 @@ func TestLoweredLimitTakesHoldAsEscrowDrains(t *testing.T) {
 	w.do("sync --device phone --want 100.00")
 	w.do("account limit STEWARD --account %s 30.00", farm)
 	w.equal("the limit while a grant needs it", w.balance("farm").Limit, 100_00)
-	w.says(w.text("balance --device phone"), "lowered the limit to 30.00")
+	w.says(w.text("balance --device phone"), "Credit limit             30.00", "70.00 more than the limit is still out")
 
 	w.do("surrender --device phone")
 	w.equal("the next grant", w.do("sync --device phone --want 100.00").Remaining, 30_00)
