@@ -69,7 +69,10 @@ func walkText(c *codec.Codec, s *string, most int) {
 
 // printable keeps out of names and references what could hijack a terminal.
 func printable(s string) bool {
-	return utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool {
+	for len(s) > 0 && ' ' <= s[0] && s[0] <= '~' { // Every reference passes here, and nearly all are ASCII.
+		s = s[1:]
+	}
+	return s == "" || utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool {
 		return unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r)
 	})
 }
