@@ -68,6 +68,12 @@ func frozenFindings() (want store.Findings) {
 	return want
 }
 
+// unindexed is what an audit finds before the node has built its index again, since the frozen one is in an older format.
+func unindexed(found store.Findings) store.Findings {
+	found.Indexed = 0
+	return found
+}
+
 // audit has a build of the node replay a folder.
 func (w *world) audit(binary, dir string) (found store.Findings) {
 	w.Helper()
@@ -89,16 +95,17 @@ func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\nThis build cannot replay what an earlier one wrote. See testdata/frozen/README.md.", err)
 	}
-	w.equal("from block 1", found, want)
+	w.equal("from block 1", found, unindexed(want))
 
 	stored := openStore(node)
-	defer stored.Close()
 	replayed := uint64(0)
 	loaded, err := stored.Load(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }})
 	w.check(err)
 	w.equal("as a node loads it", loaded.OutcomeHash(), want.Outcome)
 	w.equal("blocks replayed, since the checkpoint's format is an older one", replayed, want.Height)
-	w.equal("the index must be built again", stored.Reindexing(), false)
+	w.check(stored.Reindex(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers}))
+	w.check(stored.Close())
+	w.equal("with the index built again", fixture.Must(store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, roster.BlockVerifier)), want)
 }
 
 func TestFrozenExportStillVerifies(t *testing.T) {
@@ -199,7 +206,7 @@ func (w *world) startNode(node *local.Node) {
 func (w *world) runFrozen(binary string, port int) {
 	w.Committee = new(local.Committee) // no command here names a charter or a steward
 	node := &local.Node{Home: w.thaw(), Command: []string{binary, "run"}}
-	w.equal("the audit", w.audit(binary, node.Dir), frozenFindings())
+	w.equal("the audit", w.audit(binary, node.Dir), unindexed(frozenFindings()))
 	stored := openStore(node.Home)
 	frozenAt := stored.LatestCertificate().Outcome.Time
 	w.check(stored.Close())

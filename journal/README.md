@@ -31,6 +31,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | Page | The choice |
 |---|---|
 | [One signature for a log](one-signature-log.md) | Sign the head of a hash chain, and not each spend. |
+| [The index by payee](index-by-payee.md) | Sort each spend under its payee, a generation at a time, and keep no cache. It replaces the design above. |
 | [The device's clock](device-clock.md) | A grant's age is the least that the clock's readings allow, so putting it right costs nothing. |
 | [How a sync travels](transport.md) | HTTPS over TCP, and nothing else. QUIC halved the wait of the Go client, but let a stranger kill a node, and did nothing for the wallet. |
 | [Hedging](hedging.md) | Race connections, and upload to the first node that shakes hands. Copies go only to nodes that have room. |
@@ -78,6 +79,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [What a block keeps](what-a-block-keeps.md) | A block keeps only the commands that changed something, so replays cost no disk. |
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |
+| [The index by payee](index-by-payee.md) | Sort each spend under its payee, a generation at a time, and keep no cache. It replaces the design above. |
 | [Growth](growth.md) | Nothing more is pruned: a year of everyday trade projects to 50 GB. |
 | [Founding](founding.md) | Paste the cards, and let one script and `join` do an operator's part: 31 commands where there were 73. |
 

@@ -107,7 +107,13 @@ func (h history) tell(q *protocol.Query, views []protocol.SpendView) {
 				entries = append(entries, e)
 			}
 		}
-		views[i].Line, views[i].Bounced = p.Tell(q, i, &entries[s.Seq-p.Run.First])
+		switch e := &entries[s.Seq-p.Run.First]; {
+		case q.Account != p.Account && q.Account != e.To, len(q.ShortHashes) > 0 && q.ShortHashes[i] != e.ShortHash():
+		case p.Bounces(e):
+			views[i].Bounced = true
+		default:
+			views[i].Line = new(p.SpendLine(s.Seq, e))
+		}
 	}
 }
 
