@@ -116,6 +116,7 @@ func answer(ctx context.Context, service Service, request wire.Request) []byte {
 		placeOf(ctx).Earn(len(r.Result))
 		r.Handovers = service.Handovers(request.Epoch)
 	case wire.Read:
+		placeOf(ctx).CanWait()
 		r.Result, err = service.Read(ctx, request.Body)
 		placeOf(ctx).Earn(len(r.Result))
 	case wire.Status:

@@ -66,6 +66,8 @@ func runNode(dir, quirk string) error {
 		proposeCostlyBlocks(&config)
 	case "pads the archive":
 		padTheArchive(&config, dir)
+	case "never finishes a look-up":
+		config.Parts.Burden = func(ctx context.Context) { <-ctx.Done() }
 	case "has no idle grace":
 		config.Parts.NoIdleGrace = true
 	case "keeps blocks coming":

@@ -77,6 +77,8 @@ type Parts struct {
 	// A test then reaches the pause at once; that gain was not measured. It is off so that a few idle
 	// blocks delay no sync. Set it only in tests (journal/bugs/340-idle-blocks-grow-the-archive.md).
 	NoIdleGrace bool
+	// Burden is added to the work of each look-up, to make reads as costly as a test likes.
+	Burden func(context.Context)
 	// Disk is the store's file system.
 	Disk disk.FS
 }
@@ -173,7 +175,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 	n.rejoiner.Contradicted = func(outcome protocol.Outcome) bool { _, conflict := n.recovery.Compare(outcome); return conflict }
 	n.queries = &query.Service{
 		Ledger: n.Roster().Ledger, Home: folder, Mesh: mesh, Replica: n.replica, Gate: gate, Cosigners: query.NewCosigners(), Metrics: counts,
-		Serving: n.pipeline.Serving,
+		Burden: parts.Burden, Serving: n.pipeline.Serving,
 	}
 	web, err := webcert.Open(folder.Config.WebCertificate, folder.ACMEDir(), log)
 	if err != nil {

@@ -239,7 +239,8 @@ type Conn struct {
 	paidUntil time.Time
 	// Requests that have reached the node, and those that it has answered.
 	arrived, answered int
-	unproved          int // requests since the last that proved a key
+	excusedUntil      time.Time // if set, the first request is no excuse after that
+	unproved          int       // requests since the last that proved a key
 
 	needsTurn atomic.Bool
 	mayRead   atomic.Int64 // bytes, until a parser has made something of them
@@ -250,9 +251,13 @@ type Conn struct {
 
 // stalled reports whether the caller has stopped making progress. It is not stalled while the node works on its first
 // request. Later requests give no such excuse, since a caller could always keep one under way.
-func (c *Conn) stalled(now time.Time) bool { return !c.awaitsFirstAnswer() && !c.paidUntil.After(now) }
+func (c *Conn) stalled(now time.Time) bool {
+	return !c.awaitsFirstAnswer(now) && !c.paidUntil.After(now)
+}
 
-func (c *Conn) awaitsFirstAnswer() bool { return c.arrived > 0 && c.answered == 0 }
+func (c *Conn) awaitsFirstAnswer(now time.Time) bool {
+	return c.arrived > 0 && c.answered == 0 && (c.excusedUntil.IsZero() || now.Before(c.excusedUntil))
+}
 
 // crowding is how many times its share the fullest of the caller's networks has.
 func (c *Conn) crowding() (most float64) {
@@ -280,8 +285,8 @@ func (c *Conn) goesBefore(other *Conn, now time.Time) bool {
 	if mine, theirs := max(1, c.crowding()), max(1, other.crowding()); !stalled && mine != theirs {
 		return mine > theirs
 	}
-	if c.awaitsFirstAnswer() != other.awaitsFirstAnswer() {
-		return other.awaitsFirstAnswer()
+	if c.awaitsFirstAnswer(now) != other.awaitsFirstAnswer(now) {
+		return other.awaitsFirstAnswer(now)
 	}
 	return c.paidUntil.Before(other.paidUntil)
 }
@@ -361,6 +366,10 @@ func (c *Conn) Serving() (done func()) {
 		c.update(func(time.Time) { c.answered++ })
 	}
 }
+
+// CanWait says that the request under way is not urgent. However long the node takes over it, it then keeps a newcomer
+// out only briefly.
+func (c *Conn) CanWait() { c.update(func(now time.Time) { c.excusedUntil = now.Add(c.door.grace) }) }
 
 // Idle is called between requests. It cancels the time that the connection has in hand. If the connection's requests
 // prove no key, Idle also waits for its next turn.
