@@ -17,7 +17,8 @@ const syncHelp = `Have this device's payments confirmed, and refill its grant.
 
 It also learns what became of the receipts that the device keeps, and hands in
 those whose payers have not synced. Only while payers are syncing in great
-numbers, as after an outage, does it leave the receipts to them.
+numbers, as after an outage, does it leave the receipts to them. With --wait
+it then stays until they have synced, and settles the receipts.
 
 A sync can be cut off or repeated at any moment, and the device can pay all the
 while. If the payments are confirmed but the refill is refused, the sync still
@@ -42,6 +43,7 @@ func syncCommand() *cobra.Command {
 	// about to confirm them, and every payee handing in would swamp the nodes. Turn it on if
 	// signal will be brief. Its gain was not measured (journal/settling.md, "When to hand in").
 	handIn := cmd.Flags().Bool("hand-in", false, "hand in the kept receipts now, even while payers are syncing in great numbers")
+	wait := cmd.Flags().Bool("wait", false, "if payers are syncing in great numbers, stay until the kept receipts can be settled")
 	return online(cmd, byDevice, func(s *session, _ []string) (cli.Result, error) {
 		if cmd.Flags().Changed("want") {
 			if err := s.device.SetWant(want); err != nil {
@@ -49,6 +51,11 @@ func syncCommand() *cobra.Command {
 			}
 		}
 		r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments, HandIn: *handIn})
+		for *wait && err == nil && r.Synced.Rush && r.Appointment != nil {
+			if r, err = s.comeBack(r); err != nil {
+				return nil, fmt.Errorf("the device synced, but could not come back for its receipts: %w", err)
+			}
+		}
 		switch {
 		case protocol.CodeOf(err) == protocol.NewerVersion:
 			return nil, fmt.Errorf("this device can go on paying what is left of its grant, but its sync did not finish: %w", err)
@@ -67,6 +74,19 @@ func syncCommand() *cobra.Command {
 		result.notices = noticesOf(s.device)
 		return result, nil
 	})
+}
+
+// comeBack keeps a sync's appointment, and returns what the two have learnt between them.
+func (s *session) comeBack(last client.Reconnected) (client.Reconnected, error) {
+	s.watchdog.Stop()
+	if err := s.Await(client.WithProgress(s.ctx, func() {}), last.Appointment); err != nil {
+		return last, err
+	}
+	s.progressed()
+	r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments, Keeps: last.Appointment})
+	r.Settled.Paid, r.Settled.Refused = append(last.Settled.Paid, r.Settled.Paid...), append(last.Settled.Refused, r.Settled.Refused...)
+	r.Settled.HandedIn += last.Settled.HandedIn
+	return r, err
 }
 
 func surrenderCommand() *cobra.Command {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/admission"
@@ -214,6 +215,7 @@ func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.queries.ServeCosigning(ctx)
 	group.Go(func() error { return n.keepLinks(ctx) })
+	group.Go(func() error { return n.queries.KeepLobby(ctx, n.pipeline.Hurry) })
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error {
 		err := n.rejoiner.Load(ctx)
@@ -281,6 +283,14 @@ func (n *Node) Submit(ctx context.Context, command []byte) ([]byte, error) {
 
 // Read returns the answer to a query, signed by this node and f others.
 func (n *Node) Read(ctx context.Context, raw []byte) ([]byte, error) { return n.queries.Read(ctx, raw) }
+
+// Wait tells a device when to read.
+func (n *Node) Wait(ctx context.Context, wait client.Wait, caller api.Waiter) (client.Advice, error) {
+	return n.queries.Wait(ctx, wait, caller)
+}
+
+// Crowded reports whether refills are waiting at the node.
+func (n *Node) Crowded() bool { return n.pipeline.Gate.Crowded() }
 
 // Certificate returns the node's highest certificate, encoded.
 func (n *Node) Certificate() ([]byte, error) {

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,8 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -61,4 +65,62 @@ func TestLong_ReadsOfEndlessCostHoldUpNoRefill(t *testing.T) {
 	}
 	require.NoError(t, syncs.Wait(), "each refill is confirmed at its first try, over a new connection")
 	require.Zero(t, answered.Load())
+}
+
+// Nothing is submitted after the rush, and the heartbeat is 30 s. So the node itself must have the block made that ends it.
+func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	shop, late := c.enrol(), c.enrol()
+	for range 60 {
+		c.enrol()
+	}
+	payers := c.members[2:]
+	syncAll := func(members []*member) {
+		var syncs errgroup.Group
+		for _, m := range members {
+			syncs.Go(func() error { return m.sync(c.ctx) })
+		}
+		require.NoError(t, syncs.Wait())
+	}
+	syncAll(c.members)
+	fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
+
+	var dials, commands atomic.Int64
+	transport := dial.New(dial.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+	defer transport.Close()
+	own := client.New(c.Roster, transport, client.Options{
+		Patience: patience, First: c.Roster.Charter.Nodes[0], Confirmed: func([]byte, *protocol.Confirmation) { commands.Add(1) },
+	})
+	var first client.Reconnected
+	seated := make(chan error, 1)
+	for round := 0; c.metric(0, "tallyline_seated") == 0; round++ { // An account adds to the rush once in two seconds.
+		some := payers[round%5*12:][:12]
+		for _, m := range some {
+			for range 500 {
+				require.NoError(t, m.pay(late, 1))
+			}
+		}
+		time.Sleep(400 * time.Millisecond)
+		if syncAll(some); first.Appointment == nil && round > 5 {
+			first = fixture.Must(own.Reconnect(c.ctx, shop.device, client.ReconnectOptions{}))
+			if first.Appointment == nil { // A busy machine has let the rush lapse.
+				fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
+				continue
+			}
+			commands.Store(0)
+			go func() { seated <- own.Await(c.ctx, first.Appointment) }()
+		}
+		if len(seated) > 0 {
+			break
+		}
+	}
+	require.NoError(t, late.sync(c.ctx))
+	require.NoError(t, <-seated)
+	last := fixture.Must(own.Reconnect(c.ctx, shop.device, client.ReconnectOptions{Keeps: first.Appointment, MaxNews: 1}))
+	require.Equal(t, []any{false, 1, 1}, []any{last.Synced.Rush, len(last.Settled.Paid), len(last.News)})
+	require.Equal(t, []int64{1, 0}, []int64{dials.Load(), commands.Load()})
+	require.Less(t, last.Account.Time.Std().Sub(late.client.Newest().Time.Std()), 25*time.Second, "it waited for a heartbeat")
 }

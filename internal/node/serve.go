@@ -26,6 +26,7 @@ func (n *Node) serve(ctx context.Context) error {
 	}
 	server, admin, listen := api.NewServer(service, n.pipeline.Gap, n.config.Log), n.monitor.AdminServer(), n.config.Home.Config.Listen
 	server.Refusing = n.pipeline.Refusing
+	n.pipeline.Gate.Watch(server.Queued)
 	ctx, cancel := context.WithCancel(ctx)
 	var keeping sync.WaitGroup
 	defer keeping.Wait()

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
-	"ferrowmere.coop/tallyline/lab/link"
 	"ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/lab/tally"
@@ -49,8 +47,9 @@ func (a *actor) network(ctx context.Context, mine *errand) {
 		}
 		// The device does not come back if its signal was limited, or during the set-up.
 		if !e.limited && e.action == workload.Sync && !f.zero.IsZero() {
-			a.comeBack(ctx, e.step, e.comeBack)
+			a.comeBack(ctx, e)
 		}
+		e.hangUp()
 		a.queue.finish(outcome)
 		defer f.rest()
 	}
@@ -193,8 +192,16 @@ func (a *actor) try(ctx context.Context, e *errand) error {
 
 // talk is the action itself, done by the real client.
 func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *phone.Phone) (err error) {
-	transport, options, hangUp := a.connect(ctx, e)
-	defer hangUp()
+	if e.line == nil {
+		e.line = a.connect(e)
+	}
+	transport, options, uncut := e.line.Transport, e.line.options, context.AfterFunc(ctx, e.line.cut)
+	waits := false
+	defer func() {
+		if !uncut() || !waits {
+			e.hangUp()
+		}
+	}()
 	options.Confirmed = func(command []byte, f *protocol.Confirmation) {
 		if balance := f.Balance(command); balance != nil {
 			a.record.ToldBalance(f.Outcome.Height, *balance)
@@ -217,8 +224,11 @@ func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *phone.Phone)
 		synced, err = c.Surrender(ctx, d.Device)
 	case t.receipts || a.fleet.plan.IsTimed(a.Device) || a.fleet.post.dir != "":
 		a.record.Syncing()
-		fills, err := a.reconnect(ctx, c, d, e, refilled)
-		if fills && a.fleet.timed(e.step.Event) {
+		r, err := a.reconnect(ctx, c, d, e, refilled)
+		if err == nil && r.Appointment != nil {
+			e.appointment, e.waiter, waits = r.Appointment, newClient(), r.Synced.Rush
+		}
+		if r.Fills && a.fleet.timed(e.step.Event) {
 			_ = d.Fill(ctx, newClient()) // the next sync tries again
 		}
 		return err
@@ -233,14 +243,14 @@ func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *phone.Phone)
 }
 
 // reconnect does what a wallet does with signal. At the close, its member asks for the receipts to be handed in.
-func (a *actor) reconnect(ctx context.Context, c *client.Client, d *phone.Phone, e *errand, refilled func(client.Synced)) (fills bool, _ error) {
+func (a *actor) reconnect(ctx context.Context, c *client.Client, d *phone.Phone, e *errand, refilled func(client.Synced)) (phone.Synced, error) {
 	before, err := d.Status()
 	if err != nil {
-		return false, err
+		return phone.Synced{}, err
 	}
 	closing := e.step.Event == len(a.fleet.plan.Events)
 	r, err := d.Sync(ctx, c, phone.Wish{
-		HandIn: closing, Returning: e.unplanned,
+		HandIn: closing, Returning: e.unplanned, Keeps: e.appointment,
 		Refilled: refilled, Informed: func() { e.informed = cmp.Or(e.informed, time.Now()) },
 	})
 	a.settled(e.step.Event, r.Settled)
@@ -250,37 +260,6 @@ func (a *actor) reconnect(ctx context.Context, c *client.Client, d *phone.Phone,
 	if had := before.Waiting - len(r.Settled.Paid) - len(r.Settled.Refused); err == nil && had > 0 && !e.informed.IsZero() {
 		a.sampleWaiting(d, had)
 	}
-	if e.comeBack = r.ComeBack; closing {
-		e.comeBack = min(e.comeBack, retryAfter)
-	}
-	return r.Fills, err
-}
-
-// connect gives a timed action its own signal, with no connection open yet. The
-// others share a pool of connections, and have no limits.
-func (a *actor) connect(ctx context.Context, e *errand) (_ client.Transport, _ client.Options, hangUp func()) {
-	f := a.fleet
-	if !f.timed(e.step.Event) {
-		return f.shared, client.Options{Patience: untimedPatience}, func() {}
-	}
-	traits := f.plan.Traits(a.Device)
-	limits := link.Limits{Shape: link.Shape{RTT: traits.RTT, Kbits: traits.Kbits, Loss: traits.Loss}, Lifted: f.limits.Done()}
-	for i, node := range f.roster.Charter.Nodes {
-		if !slices.Contains(e.reach, i) {
-			address, _ := phone.Route(node)
-			limits.OutOfReach = append(limits.OutOfReach, address)
-		}
-	}
-	if e.unplanned && limits.OutOfReach == nil {
-		limits.Lifted = nil // or the last receipts would settle over perfect links
-	}
-	ctx, endSignal := context.WithCancel(ctx)
-	signal := link.NewSignal(ctx, a.Number, limits)
-	transport := phone.NewBrowser(f.noting(signal.DialContext))
-	return transport, client.Options{Lied: f.meter.liedTo}, func() {
-		transport.Close()
-		up, down := signal.Bytes()
-		f.meter.add(e.step.Event, tally.Traffic{BytesUp: up, BytesDown: down, Connections: signal.Connections()})
-		endSignal()
-	}
+	e.appointment = nil
+	return r, err
 }

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/lab/tally"
-	"ferrowmere.coop/tallyline/lab/workload"
 )
 
 const (
@@ -109,38 +107,6 @@ func (a *actor) listWaiting() error {
 		a.record.Listed(receiptOf(&unsettled[i].Received), record.Waiting)
 	}
 	return err
-}
-
-// comeBack has the device sync again after a while, as its wallet would, in place of any earlier such plan.
-func (a *actor) comeBack(ctx context.Context, step workload.Step, after time.Duration) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	f := a.fleet
-	if a.stayAway(); after == 0 || a.lost {
-		return
-	}
-	f.comingBack.Add(1)
-	// It uses no waiting goroutine, because nearly every device may be due back at once.
-	due, cancel := context.WithTimeout(ctx, after)
-	stop := context.AfterFunc(due, func() {
-		defer f.comingBack.Done()
-		if ctx.Err() == nil {
-			a.network(ctx, &errand{action: workload.Sync, step: step, unplanned: true})
-		}
-	})
-	a.callOff = func() {
-		if stop() {
-			f.comingBack.Done()
-		}
-		cancel()
-	}
-}
-
-func (a *actor) stayAway() {
-	if a.callOff != nil {
-		a.callOff()
-		a.callOff = nil
-	}
 }
 
 // putAway notes whether a device that had receipts still has some, and parks it.

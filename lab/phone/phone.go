@@ -97,6 +97,7 @@ func (p *Phone) EntryBytes(first uint64) (bytes, entries int, _ error) {
 // A Wish says why a sync is made, and whom to tell of its progress. See client.ReconnectOptions.
 type Wish struct {
 	HandIn, Returning bool
+	Keeps             *client.Appointment
 	Refilled          func(client.Synced)
 	Informed          func()
 }
@@ -117,11 +118,11 @@ func (p *Phone) Sync(ctx context.Context, c *client.Client, wish Wish) (s Synced
 	}
 	account := p.Identity().Account
 	s.Reconnected, err = c.Refresh(ctx, p.Device, p.history, client.ReconnectOptions{
-		MaxNews: client.NewestLines, HandIn: wish.HandIn, Read: heard.Account == nil, Returning: wish.Returning,
+		MaxNews: client.NewestLines, HandIn: wish.HandIn, Read: heard.Account == nil, Returning: wish.Returning, Keeps: wish.Keeps,
 		Till:     len(known) == 0 || slices.ContainsFunc(known, func(line protocol.Line) bool { return line.To == account }),
 		Refilled: wish.Refilled, Informed: wish.Informed,
 	})
-	s.Fills = err == nil && lacked && s.ComeBack == 0
+	s.Fills = err == nil && lacked && s.Quiet
 	return s, err
 }
 

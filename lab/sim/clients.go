@@ -188,3 +188,8 @@ func (t transport) Status(ctx context.Context, card protocol.Node, epoch uint32)
 	}
 	return status, err
 }
+
+// Wait finds no seat, since the simulation has no connections to hold.
+func (t transport) Wait(context.Context, protocol.Node, client.Wait) (client.Advice, error) {
+	return client.Advice{Word: client.NoSeat}, nil
+}

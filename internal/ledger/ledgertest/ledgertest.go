@@ -134,6 +134,13 @@ func (c *Committee) Height() uint64 {
 	return c.ledger.Height()
 }
 
+// Rush reports whether there is one.
+func (c *Committee) Rush() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ledger.Rush()
+}
+
 // Latest returns the newest certificate.
 func (c *Committee) Latest() protocol.Certificate {
 	c.mu.Lock()

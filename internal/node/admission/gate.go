@@ -28,6 +28,9 @@ import (
 const (
 	// overfull is the fullness beyond which hand-ins that come with a query are left for later.
 	overfull = 2
+	// A node is crowded if its commands under way fill it to leastCrowded, and with the callers at its door would fill it to
+	// crowdedBacklog. So neither strangers at the door nor a slow committee is enough. It stays so for crowdLingers.
+	leastCrowded, crowdedBacklog, crowdLingers = 0.25, 1.5, 300 * time.Millisecond
 	// maxRepeats is how many commands that can change nothing may be under way. Anyone who has seen a
 	// command can replay it, so these do not count towards the load, and hold up no caller.
 	maxRepeats = 256
@@ -70,8 +73,12 @@ const (
 type Gate struct {
 	Load     throttle.Load // of the commands that have proved a key
 	Queue    *throttle.Queue
+	Lobby    *Lobby
 	Accusing *semaphore.Weighted // one accusation of a device at a time
 	Unsigned *semaphore.Weighted // the bytes of answers that wait for signatures; nobody waits for this room
+
+	queued    atomic.Pointer[func() int] // see Watch
+	crowdedAt atomic.Pointer[time.Time]
 
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
@@ -90,6 +97,7 @@ type Gate struct {
 func NewGate() *Gate {
 	cores := max(runtime.GOMAXPROCS(0)*3/4, 2) // The rest are left for consensus and for connections.
 	g := &Gate{
+		Lobby:    NewLobby(),
 		Accusing: semaphore.NewWeighted(1),
 		Unsigned: semaphore.NewWeighted(maxUnsigned),
 		senders:  throttle.NewLimiter[sender](runAhead),
@@ -141,6 +149,19 @@ func (g *Gate) BeginStewardRead(key protocol.PublicKey) (end func(), err error) 
 		return nil, tooOften(commandCost)
 	}
 	return func() { places.Release(1) }, nil
+}
+
+// Watch gives the gate a count of the callers that wait to be let in.
+func (g *Gate) Watch(queued func() int) { g.queued.Store(&queued) }
+
+// Crowded reports whether the node has more refills to do than it can finish in a second or so.
+func (g *Gate) Crowded() bool {
+	now := time.Now()
+	if queued := g.queued.Load(); queued != nil && g.Load.Fullness() > leastCrowded && g.Load.Backlog((*queued)()) > crowdedBacklog {
+		g.crowdedAt.Store(&now)
+	}
+	at := g.crowdedAt.Load()
+	return at != nil && now.Sub(*at) < crowdLingers
 }
 
 // Overfull reports whether hand-ins that come with a query must be left for later.

@@ -130,6 +130,13 @@ func (p *Pipeline) Serving() (*Session, error) {
 	return nil, admission.ErrCatchingUp
 }
 
+// Hurry has an idle committee make a block now.
+func (p *Pipeline) Hurry() {
+	if s := p.session.Load(); s != nil {
+		s.engine.Hurry()
+	}
+}
+
 // Gap is how far apart new callers are let in.
 func (p *Pipeline) Gap() time.Duration { return p.Gate.Load.Gap() }
 

@@ -7,6 +7,7 @@
 package door
 
 import (
+	"container/list"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -64,6 +65,7 @@ var networkSizes = [...]struct{ bits4, bits6, shares int }{{32, 64, 1}, {24, 48,
 type Door struct {
 	limit, share int           // connections: in all, and for one address
 	grace        time.Duration // what a new connection has before it must have sent anything
+	files        int           // the descriptors that places and seats have between them
 	// memory is the budget of all the places. One that holds more than bodyBytes of bodies has borrowed it.
 	memory, bodyBytes int
 	// shortStay says that no caller keeps a place for long, so that a stalled one need not make way for a crowd.
@@ -74,6 +76,8 @@ type Door struct {
 
 	mu       sync.Mutex
 	conns    []*Conn
+	seats    list.List // of *Conn: see seat.go
+	ports    []net.Listener
 	networks map[netip.Prefix]*network
 	held     int    // of memory
 	entered  uint64 // callers so far
@@ -88,7 +92,7 @@ type network struct {
 // ForDevices returns the door of a node's API.
 func ForDevices() *Door {
 	d := newDoor(maxConnections, sourceShare, ownBodyBytes, connectionGrace)
-	d.memory = maxMemory
+	d.memory, d.files = maxMemory, maxFiles()-spareFiles
 	return d
 }
 
@@ -110,7 +114,21 @@ func newDoor(limit, share, bodyBytes int, grace time.Duration) *Door {
 func (d *Door) Listen(port net.Listener) net.Listener {
 	LimitQueue(port)
 	limitUnread(port, queuedUnread)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ports = append(d.ports, port)
 	return listener{port, d}
+}
+
+// Queued returns how many callers wait in the kernel's queues, where the system tells.
+func (d *Door) Queued() (callers int) {
+	d.mu.Lock()
+	ports := d.ports
+	d.mu.Unlock()
+	for _, port := range ports {
+		callers += queued(port)
+	}
+	return callers
 }
 
 type listener struct {
@@ -172,25 +190,34 @@ func networksOf(address netip.Addr) (networks [len(networkSizes)]netip.Prefix) {
 
 // enter counts a caller in, and returns the connection to close: nil, another one, or the caller itself.
 func (d *Door) enter(raw net.Conn) (c, closing *Conn) {
-	address, now := AddressOf(raw), time.Now()
+	now := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.entered++
-	c = &Conn{Conn: raw, door: d, index: len(d.conns), number: d.entered, earned: handshakeBytes, paidUntil: now.Add(d.grace)}
+	c = &Conn{Conn: raw, door: d, number: d.entered, earned: handshakeBytes, paidUntil: now.Add(d.grace)}
 	c.mayRead.Store(math.MaxInt64)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	for i, prefix := range networksOf(address) {
+	return c, d.occupy(c, now)
+}
+
+// occupy gives a connection a place, and returns the one that it has removed to make room, if any. That may be the same one.
+func (d *Door) occupy(c *Conn, now time.Time) (closing *Conn) {
+	c.index, d.held = len(d.conns), d.held+c.memory()
+	for i, prefix := range networksOf(AddressOf(c.Conn)) {
 		if d.networks[prefix] == nil {
 			d.networks[prefix] = &network{prefix: prefix, share: networkSizes[i].shares * d.share}
 		}
 		c.networks[i] = d.networks[prefix]
 		c.networks[i].open++
 	}
-	if d.conns = append(d.conns, c); len(d.conns) > d.limit {
-		closing = d.makesWayFor(c, now)
+	d.conns = append(d.conns, c)
+	if full := len(d.conns) > d.limit; full || d.seats.Len() > 0 && len(d.conns)+d.seats.Len() > d.files {
+		if closing = d.makesWayFor(c, now); closing == c && !full {
+			closing = d.seats.Back().Value.(*Conn)
+		}
 		d.remove(closing)
 	}
-	return c, closing
+	return closing
 }
 
 func (d *Door) makesWayFor(newcomer *Conn, now time.Time) *Conn {
@@ -212,7 +239,15 @@ func (d *Door) remove(c *Conn) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	c.cancel()
+	if c.cancel(); c.seat != nil {
+		d.seats.Remove(c.seat)
+	} else {
+		d.vacate(c)
+	}
+}
+
+// vacate frees a connection's place.
+func (d *Door) vacate(c *Conn) {
 	d.held -= c.memory()
 	last := len(d.conns) - 1
 	d.conns[c.index] = d.conns[last]
@@ -229,7 +264,8 @@ func (d *Door) remove(c *Conn) {
 type Conn struct {
 	net.Conn
 	door      *Door
-	index     int // in door.conns
+	index     int           // in door.conns
+	seat      *list.Element // in door.seats, while it has no place
 	networks  [len(networkSizes)]*network
 	number    uint64 // in the order of arrival
 	held      int    // bytes of bodies

@@ -62,6 +62,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"takings":           bridge.Func(w.Takings),
 		"export":            bridge.Func(w.Export),
 		"exportSpans":       bridge.Func(w.ExportSpans),
+		"awaitReturn":       bridge.Func(w.AwaitReturn),
 		"fillHistory":       bridge.Func(w.FillHistory),
 		"hasNews":           bridge.Func(w.HasNews),
 		"setWant":           bridge.Func(w.SetWant),

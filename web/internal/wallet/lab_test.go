@@ -73,7 +73,7 @@ func asWallet(p *phone) player {
 	return player{
 		sync: func(wish SyncWish) { // as the page does it, in sync.js
 			lacked := p.view().HistoryLacks
-			if synced := fixture.Must(p.Sync(ctx, wish)); lacked && synced.ComeBackMS == 0 {
+			if synced := fixture.Must(p.Sync(ctx, wish)); lacked && synced.Quiet {
 				fixture.Must(p.FillHistory(ctx, None{}))
 			}
 		},
@@ -90,10 +90,14 @@ func asWallet(p *phone) player {
 func asLab(p *phone) player {
 	ctx := p.t.Context()
 	own := fixture.Must(lab.Open(lab.Config{Roster: p.config.Roster, Now: p.config.Now, Storage: p.config.deviceStorage(), Lists: p.config.Storage}))
+	var last lab.Synced
 	newClient := func() *client.Client { return client.New(own.Roster(), p.config.Transport, client.Options{}) }
 	return player{
 		sync: func(wish SyncWish) {
-			if fixture.Must(own.Sync(ctx, newClient(), lab.Wish{HandIn: wish.HandIn, Returning: wish.Returning})).Fills {
+			if !wish.Returning {
+				last.Appointment = nil
+			}
+			if last = fixture.Must(own.Sync(ctx, newClient(), lab.Wish{HandIn: wish.HandIn, Returning: wish.Returning, Keeps: last.Appointment})); last.Fills {
 				require.NoError(p.t, own.Fill(ctx, newClient()))
 			}
 		},

@@ -14,13 +14,16 @@ import (
 // A SyncWish says why a sync is made, which matters in a rush. See client.ReconnectOptions.
 type SyncWish struct {
 	HandIn, Read, Returning bool
+
+	keeps *client.Appointment
 }
 
-// Synced says whether the device got less than it asked for, and when to sync again for unsettled receipts.
+// Synced says whether the device got less than it asked for, and what the page should do next.
 type Synced struct {
-	Short      bool   `json:"short"`
-	ComeBackMS int64  `json:"comeBackMs,omitzero"`
-	Near       string `json:"near"` // for Config.Near, next time
+	Short     bool   `json:"short"`
+	ComesBack bool   `json:"comesBack"` // call AwaitReturn, for the receipts that are unsettled
+	Quiet     bool   `json:"quiet"`     // see client.Reconnected
+	Near      string `json:"near"`      // for Config.Near, next time
 }
 
 // Sync does all that needs signal: it finishes joining, hands over the log, gets a refill, settles
@@ -36,8 +39,12 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 				return err
 			}
 		}
+		if last := w.diary.replace(nil, nil); wish.Returning {
+			wish.keeps = last
+		}
 		r, err := w.refresh(ctx, c, wish)
-		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComeBackMS: r.ComeBack.Milliseconds(), Near: c.Served().Web}
+		w.diary.replace(r.Appointment, nil)
+		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComesBack: r.Appointment != nil, Quiet: r.Quiet, Near: c.Served().Web}
 		return err
 	})
 	return result, err
@@ -46,7 +53,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 // refresh syncs the device, and keeps what it hears of the account.
 func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (client.Reconnected, error) {
 	heard, _ := w.history.Heard() // no sync fails for want of it
-	o := client.ReconnectOptions{MaxNews: recent, HandIn: wish.HandIn, Read: wish.Read || heard.Account == nil, Returning: wish.Returning}
+	o := client.ReconnectOptions{MaxNews: recent, HandIn: wish.HandIn, Read: wish.Read || heard.Account == nil, Returning: wish.Returning, Keeps: wish.keeps}
 	// A new member may open a stall before the next sync, so every wallet counts as a till unless its history shows only payments out.
 	known := w.history.Lines(device.NewestOnly)
 	o.Till = len(known) == 0 || slices.ContainsFunc(known, func(line protocol.Line) bool { return line.To == w.account() })

@@ -71,6 +71,7 @@ type Wallet struct {
 	trouble   atomic.Value                       // a client.Trouble
 	paying    atomic.Pointer[context.CancelFunc] // of the latest payment
 	connected atomic.Bool
+	diary     diary
 }
 
 // None is the argument of a method that needs none.

@@ -16,6 +16,7 @@ const troubles = { unreachable: "silent", not_answering: "silent", connecting: "
 const after = (ms, value) => new Promise((resolve) => setTimeout(resolve, ms, value));
 
 let timer;
+let attempts = 0;
 let failures = 0;
 let queue = Promise.resolve();
 let queued = false;
@@ -58,6 +59,7 @@ async function attempt(args) {
   if (state.phase === "new" && navigator.serviceWorker?.controller) lookForNewNodes(); // joining needs them too
   if (["new", "locked", "retired"].includes(state.phase)) return;
   clearTimeout(timer);
+  attempts++;
   let outcome;
   const watch = { on: true };
   const began = performance.now();
@@ -68,7 +70,7 @@ async function attempt(args) {
     showTrouble(watch);
     outcome = await change("sync", args).finally(() => (watch.on = false));
     failures = 0;
-    if (lacked && !outcome.comeBackMs) change("fillHistory").catch(() => {}); // the next sync tries again
+    if (lacked && outcome.quiet) change("fillHistory").catch(() => {}); // the next sync tries again
     localStorage.setItem("near", outcome.near);
     update({ link: "idle", syncError: undefined, synced: { began, short: outcome.short } });
     return outcome;
@@ -79,9 +81,20 @@ async function attempt(args) {
     update({ link, syncError: error.code });
     throw error;
   } finally {
-    const comeBackMs = !document.hidden && outcome?.comeBackMs;
-    timer = comeBackMs ? setTimeout(sync, comeBackMs, { returning: true }) : setTimeout(syncSoon, rest());
+    planNext(!document.hidden && outcome?.comesBack);
   }
+}
+
+/**
+ * Arranges the next sync, unless another begins first.
+ * @param {boolean} [comesBack] whether to return for unsettled receipts, when the Go program says that it is time
+ */
+async function planNext(comesBack) {
+  const last = attempts;
+  const due = comesBack && (await call("awaitReturn").catch(() => false)); // a routine sync will do instead
+  if (attempts !== last) return;
+  if (due) sync({ returning: true }).catch(() => {}); // the failure is in state.syncError
+  else timer = setTimeout(syncSoon, rest());
 }
 
 /** Every node that the wallet knows may have been replaced, and then only the site can tell it. */

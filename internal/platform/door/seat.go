@@ -1,0 +1,59 @@
+package door
+
+import (
+	"time"
+)
+
+// A caller that has proved a key, and has only to wait, may change its place for a seat. Nothing is read from it
+// there, so it holds only its socket and the buffers that TLS already had. Seats never keep a newcomer out: when
+// descriptors run short, the caller that sat down last is closed.
+const (
+	// maxSeats is more than a seventh of a region's devices. Each takes about 25 KB.
+	maxSeats = 32_768
+	// spareFiles are the descriptors that are left for the node's store and peers.
+	spareFiles = 2048
+	// sparePlaces is how many callers can have places beside the fullest seats, without costing anybody a seat.
+	sparePlaces = 1024
+)
+
+// Sit gives up the connection's place for a seat, and reports whether there was one.
+func (c *Conn) Sit() (seated bool) {
+	c.update(func(time.Time) {
+		d := c.door
+		if seated = c.ctx.Err() == nil && d.seats.Len() < min(maxSeats, d.files-max(sparePlaces, len(d.conns))); seated {
+			d.vacate(c)
+			c.seat = d.seats.PushBack(c)
+		}
+	})
+	return seated
+}
+
+// Rise gives a seated connection a place again, as if it were a newcomer. If the caller
+// has gone or there is no room, Rise closes the connection and returns false.
+func (c *Conn) Rise() bool {
+	closing, hungUp := c, gone(c.Conn)
+	c.update(func(now time.Time) {
+		if !hungUp && c.ctx.Err() == nil {
+			c.door.seats.Remove(c.seat)
+			c.seat, c.paidUntil = nil, now.Add(c.door.grace)
+			closing = c.door.occupy(c, now)
+		}
+	})
+	if closing != nil {
+		closing.Close()
+	}
+	return closing != c
+}
+
+// CloseSeats closes every seated connection.
+func (d *Door) CloseSeats() {
+	for {
+		d.mu.Lock()
+		last := d.seats.Back()
+		d.mu.Unlock()
+		if last == nil {
+			return
+		}
+		last.Value.(*Conn).Close()
+	}
+}
