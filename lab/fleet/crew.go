@@ -228,10 +228,13 @@ func (c *Crew) SetUp(ctx context.Context, log *slog.Logger) (err error) {
 			return err
 		})
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.play(ctx, log, outage+1, len(c.plan.Events))
 	}
-	return c.play(ctx, log, outage+1, len(c.plan.Events))
+	if err == nil {
+		_, err = c.tellAll(ctx, runtime.NumCPU(), instruction{Stage: tidying})
+	}
+	return err
 }
 
 // play runs the set-up events in a range. Workers wait for each other only before one

@@ -24,6 +24,7 @@ const (
 	opening stage = iota
 	settingUp
 	endingOutage
+	tidying
 	running
 	finishing
 	reporting
@@ -106,6 +107,10 @@ func (w *worker) follow(i *instruction) reply {
 		err = w.setUp(ctx, i.Event)
 	case endingOutage:
 		err = w.endOutage(i.Drawn, func(payer workload.Device) bool { return slices.Contains(i.LeftOut, payer.Shard(i.Shards)) })
+	case tidying:
+		for _, a := range w.actors {
+			a.dropIfIdle()
+		}
 	case running:
 		w.cpuAtZero, w.starvedAtZero = usage.Of(os.Getpid()).CPU, usage.Starved(os.Getpid())
 		w.run(ctx, i.Zero)
