@@ -27,6 +27,7 @@ type outage struct {
 	// frozen says that only a command makes a block, and slow that no read ends.
 	frozen, slow        bool
 	waits, reads, syncs int
+	beforeSync          func()
 }
 
 func newOutage(n *network, lasts time.Duration) *outage {
@@ -51,7 +52,9 @@ func (o *outage) catchUp() {
 
 func (o *outage) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
 	o.catchUp()
-	o.syncs++
+	if o.syncs++; o.beforeSync != nil {
+		o.beforeSync()
+	}
 	return o.network.Submit(ctx, node, command, epoch)
 }
 
@@ -210,6 +213,18 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABalanceFromARefillAfterTheReadCountsNoReceiptThatStillWaits(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o, rich := newOutage(n, time.Hour), n.newMember(1000)
+		first := o.visit(nil)
+		rich.pay(o.shop, 500)
+		rich.sync()
+		o.beforeSync = func() { o.payer.sync() }
+		r := o.visit(first.Appointment)
+		require.Equal(t, []any{protocol.Amount(507), 1}, []any{r.Account.Balance, len(r.Settled.Paid)})
+	})
 }
 
 func TestAReturnHandsOverWhatWasPaidMeanwhile(t *testing.T) {

@@ -171,7 +171,10 @@ func (v *visit) conclude(ctx context.Context, refill bool) error {
 	if err != nil {
 		return err
 	}
-	v.noteRefill(again, began)
+	if v.noteRefill(again, began); len(v.missing) > 0 { // The new balance may count some of them.
+		v.missing = nil
+		return v.read(ctx)
+	}
 	_, err = v.update(ctx, nil, nil)
 	return err
 }

@@ -16,7 +16,7 @@ const (
 	maxWait = time.Minute
 	// maxWoken is how many devices may have been told to read, and not yet have been answered. That keeps a node busy across
 	// slow links, and is as many requests as a peer will sign at once. A device counts for wokenFor at most, since it may have gone.
-	maxWoken, wokenFor = 512, 2 * time.Second
+	maxWoken, wokenFor = 512, 4 * time.Second
 	// accountSeats is one for each key that an account can have at a time.
 	accountSeats = protocol.MaxDevices + 1
 	// returnGap is how far apart the devices that got no seat are asked to come back.
