@@ -13,7 +13,6 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -274,12 +273,13 @@ func TestAForgedReceiptsStretchesAreNeitherSentNorKept(t *testing.T) {
 		}
 	}
 	fixture.WantCode(t, fixture.Must(shop.Receive(device.FormatReceipt(r))).Doubt(), protocol.UnknownCommittee)
+	question := fixture.Must(shop.Unsettled())[0]
 	n.count()
 	s := shop.settle(true)
 	calls, _ := n.count()
 	assert.Less(t, calls, 30)
 	require.Len(t, s.Refused, 1)
-	kept, command, err := shop.backup().HandIns(sales.Question{Received: s.Refused[0]})
+	kept, command, err := shop.backup().HandIns(question)
 	require.NoError(t, err)
 	require.NotEmpty(t, command)
 	require.Zero(t, len(kept), "stretches are kept for good")

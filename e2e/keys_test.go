@@ -150,9 +150,12 @@ func TestWantIsRememberedUntilItIsChanged(t *testing.T) {
 
 func TestCappedDeviceCarriesNoMore(t *testing.T) {
 	w := sharedWorld(t)
-	w.member("farm", "100.00")
+	farm := w.member("farm", "100.00")
 	child := w.do("device add CHARTER --recovery farm.key --device child").Device
-	w.says(w.text("device cap CHARTER --recovery farm.key %d 15.00", child), "it can still pay all that it carries")
+	w.do("sync --device child --want 100.00")
+	w.says(w.text("device cap CHARTER --recovery farm.key %d 15.00", child), "The cap is pending", "it can still pay all that it carries: up to 100.00")
+	w.says(w.text("balance CHARTER --recovery farm.key"), "cap of 15.00 a day is pending", "can still pay up to 100.00")
+	w.says(w.text("account list STEWARD %s", farm), "cap is pending, and it can still pay 100.00")
 	w.equal("the capped grant", w.do("sync --device child --want 100.00").Remaining, 15_00)
 	w.says(w.text("balance --device child"), "capped at 15.00 a day")
 	w.do("pay --device child %s 15.00", w.member("shop", "0"))
@@ -168,7 +171,7 @@ func TestLoweredLimitTakesHoldAsEscrowDrains(t *testing.T) {
 	w.do("sync --device phone --want 100.00")
 	w.do("account limit STEWARD --account %s 30.00", farm)
 	w.equal("the limit while a grant needs it", w.balance("farm").Limit, 100_00)
-	w.says(w.text("balance --device phone"), "lowered the limit to 30.00")
+	w.says(w.text("balance --device phone"), "Credit limit             30.00", "70.00 more than the limit is still out")
 
 	w.do("surrender --device phone")
 	w.equal("the next grant", w.do("sync --device phone --want 100.00").Remaining, 30_00)

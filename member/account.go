@@ -56,7 +56,7 @@ const oldPages = 5
 // Sync is all that needs signal: Refresh, and then Fill until the device has all that has happened since its last sync.
 func (a Account) Sync(ctx context.Context, c *client.Client, o client.ReconnectOptions) (client.Reconnected, error) {
 	r, err := a.Refresh(ctx, c, o)
-	for old := 0; err == nil && old < oldPages && r.MaxNews > 0 && r.Account != nil && !r.Synced.Rush; {
+	for old := 0; err == nil && old < oldPages && r.MaxNews > 0 && r.Account != nil && r.Quiet; {
 		known, unread := a.Device.Statement()
 		if unread != nil || !known.Lacks() {
 			return r, unread

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/admission"
@@ -77,6 +78,8 @@ type Parts struct {
 	// A test then reaches the pause at once; that gain was not measured. It is off so that a few idle
 	// blocks delay no sync. Set it only in tests (journal/bugs/340-idle-blocks-grow-the-archive.md).
 	NoIdleGrace bool
+	// Burden is added to the work of each look-up, to make reads as costly as a test likes.
+	Burden func(context.Context)
 	// Disk is the store's file system.
 	Disk disk.FS
 }
@@ -173,7 +176,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 	n.rejoiner.Contradicted = func(outcome protocol.Outcome) bool { _, conflict := n.recovery.Compare(outcome); return conflict }
 	n.queries = &query.Service{
 		Ledger: n.Roster().Ledger, Home: folder, Mesh: mesh, Replica: n.replica, Gate: gate, Cosigners: query.NewCosigners(), Metrics: counts,
-		Serving: n.pipeline.Serving,
+		Burden: parts.Burden, Serving: n.pipeline.Serving,
 	}
 	web, err := webcert.Open(folder.Config.WebCertificate, folder.ACMEDir(), log)
 	if err != nil {
@@ -212,6 +215,7 @@ func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.queries.ServeCosigning(ctx)
 	group.Go(func() error { return n.keepLinks(ctx) })
+	group.Go(func() error { return n.queries.KeepLobby(ctx, n.pipeline.Hurry) })
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error {
 		err := n.rejoiner.Load(ctx)
@@ -279,6 +283,14 @@ func (n *Node) Submit(ctx context.Context, command []byte) ([]byte, error) {
 
 // Read returns the answer to a query, signed by this node and f others.
 func (n *Node) Read(ctx context.Context, raw []byte) ([]byte, error) { return n.queries.Read(ctx, raw) }
+
+// Wait tells a device when to read.
+func (n *Node) Wait(ctx context.Context, wait client.Wait, caller api.Waiter) (client.Advice, error) {
+	return n.queries.Wait(ctx, wait, caller)
+}
+
+// Crowded reports whether refills are waiting at the node.
+func (n *Node) Crowded() bool { return n.pipeline.Gate.Crowded() }
 
 // Certificate returns the node's highest certificate, encoded.
 func (n *Node) Certificate() ([]byte, error) {

@@ -86,6 +86,7 @@ func (p *Phone) EntryBytes(first uint64) (bytes, entries int, _ error) {
 // A Wish says why a sync is made, and whom to tell of its progress. See client.ReconnectOptions.
 type Wish struct {
 	HandIn, Returning bool
+	Keeps             *client.Appointment
 	Refilled          func(client.Synced)
 	Informed          func()
 }
@@ -103,10 +104,10 @@ func (p *Phone) Sync(ctx context.Context, c *client.Client, wish Wish) (s Synced
 	known, _ := p.Statement()
 	s.Since = known.Top
 	s.Reconnected, err = member.Account{Device: p.Device}.Refresh(ctx, c, client.ReconnectOptions{
-		MaxNews: client.NewestLines, HandIn: wish.HandIn, Read: heard.Account == nil, Returning: wish.Returning,
+		MaxNews: client.NewestLines, HandIn: wish.HandIn, Read: heard.Account == nil, Returning: wish.Returning, Keeps: wish.Keeps,
 		Refilled: wish.Refilled, Informed: wish.Informed,
 	})
-	s.Fills = err == nil && known.Lacks() && s.ComeBack == 0
+	s.Fills = err == nil && known.Lacks() && s.Quiet
 	return s, err
 }
 

@@ -62,7 +62,8 @@ export default {
     kinds: { iPhone: "iPhone", iPad: "iPad", phone: "Phone", tablet: "Tablet", computer: "Computer" },
     deviceNameHint: "It helps you tell your devices apart, for example if one is lost.",
     staff: "Is it a till for your staff?",
-    receiveOnly: { label: "It only takes payments", detail: "It can never pay or refund. It still shows your balance and history." },
+    receiveOnly: { label: "It only takes payments", detail: "It can never pay or refund. It shows your sales and their refunds, but not your balance or what you pay." },
+    seesAll: "It can never pay or refund. It still shows your whole history, until the stewards bring in the cooperative's newer rules.",
     replaces: "Does it replace a device that is lost, broken or wiped?",
     carries: (amount) => `${amount} on it`,
     replacesHint: "Tick only those that are gone. They are reported lost, and the credit on them is tied up.",
@@ -109,7 +110,7 @@ export default {
 
   news: {
     gaveBack: (why) => `Some credit moved from this device back to your account, ${why}. Your balance is the same.`,
-    why: { setting: "to keep to the amount that is set for it", sharing: "since it keeps only a share of what your balance and credit limit allow", away: "since it was without signal for so long", other: "as the cooperative advised" },
+    why: { setting: "to keep to the amount that is set for it", sharing: "since it keeps only a share of what your balance and credit limit allow", away: "since it was without signal for so long", closed: "since the account is closed", other: "as the cooperative advised" },
     not_paid: (amount, name) => `Your payment of ${amount} did not reach ${name}.`,
     refused: (amount, name) => `The payment of ${amount} from ${name} will not arrive.`,
     unproven: (amount) => `The payment of ${amount} will not arrive. Its receipt does not prove who made it.`,
@@ -167,6 +168,12 @@ export default {
     fixed: (amount) => `Its credit is set to ${amount}, and keeps to that until you set it back to automatic.`,
     makeThis: "Make this my main device",
     makeThat: "Make it my main device",
+  },
+
+  cap: {
+    title: "Daily maximum",
+    pending: "Daily maximum, pending",
+    notHeard: (amount, date) => `That device has not heard of its daily maximum yet. Until it has signal, or until ${date}, it can still pay up to ${amount}.`,
   },
 
   terms: {
@@ -397,10 +404,9 @@ export default {
 
   lost: {
     title: "Report it lost",
-    what: (name, amount) => [
-      `“${name}” will never get more credit, and you can add another device in its place.`,
-      `Whoever has it may still be able to spend up to ${amount}. The credit on it is tied up, and you will see next how it can come back.`,
-    ],
+    what: (name) => `“${name}” will never get more credit, and you can add another device in its place.`,
+    risk: (amount) => `Whoever has it may still be able to spend up to ${amount}. The credit on it is tied up, and you will see next how it can come back.`,
+    unknownRisk: "Whoever has it may still be able to spend what is on it.",
     next: "Scan my recovery sheet",
   },
 
@@ -433,6 +439,7 @@ export default {
     expired: "This device has been without signal for too long to pay. Nothing is lost: find signal, and it works again.",
     clock: "This device's date or time has been wrong, so others may be unable to check its payments. Set the clock, then find signal.",
     paused: "Top-ups are paused, so this device can spend only what it has. End the pause in Settings.",
+    closed: "The stewards have closed your account. Payments to you still arrive. Ask a steward to settle what you owe, or to pay out what is left.",
     suspended: "The stewards have suspended or closed your account, so your devices can spend only what they have. Payments to you still arrive. Talk to a steward.",
     lost: "This device was reported lost, so it has stopped paying. Remove it in Settings, then add it again.",
     copy: "This wallet was copied or restored from a backup, so it has stopped paying. Remove it in Settings, then add it again.",

@@ -62,7 +62,8 @@ export default {
     kinds: { iPhone: "iPhone", iPad: "iPad", phone: "Teléfono", tablet: "Tableta", computer: "Ordenador" },
     deviceNameHint: "Te ayuda a distinguir tus dispositivos, por ejemplo si pierdes uno.",
     staff: "¿Es una caja para tu personal?",
-    receiveOnly: { label: "Solo sirve para cobrar", detail: "Nunca puede pagar ni devolver. Sí muestra tu saldo y tu historial." },
+    receiveOnly: { label: "Solo sirve para cobrar", detail: "Nunca puede pagar ni devolver. Muestra tus ventas y sus devoluciones, pero no tu saldo ni lo que pagas." },
+    seesAll: "Nunca puede pagar ni devolver. Sí muestra todo tu historial, hasta que los gestores activen las normas nuevas de la cooperativa.",
     replaces: "¿Sustituye a un dispositivo perdido, roto o borrado?",
     carries: (amount) => `Tiene ${amount}`,
     replacesHint: "Marca solo los que ya no tienes. Se dan por perdidos, y su crédito queda retenido.",
@@ -109,7 +110,7 @@ export default {
 
   news: {
     gaveBack: (why) => `Parte del crédito ha pasado de este dispositivo a tu cuenta, ${why}. Tu saldo es el mismo.`,
-    why: { setting: "para respetar el importe que tiene fijado", sharing: "porque solo guarda una parte de lo que permiten tu saldo y tu límite de crédito", away: "porque pasó mucho tiempo sin señal", other: "por indicación de la cooperativa" },
+    why: { setting: "para respetar el importe que tiene fijado", sharing: "porque solo guarda una parte de lo que permiten tu saldo y tu límite de crédito", away: "porque pasó mucho tiempo sin señal", closed: "porque la cuenta está cerrada", other: "por indicación de la cooperativa" },
     not_paid: (amount, name) => `Tu pago de ${amount} no ha llegado a ${name}.`,
     refused: (amount, name) => `El pago de ${amount} de ${name} no va a llegar.`,
     unproven: (amount) => `El pago de ${amount} no va a llegar. Su recibo no demuestra quién lo hizo.`,
@@ -167,6 +168,12 @@ export default {
     fixed: (amount) => `Su crédito está fijado en ${amount}, y seguirá así hasta que vuelvas a ponerlo en automático.`,
     makeThis: "Usar este como principal",
     makeThat: "Usarlo como principal",
+  },
+
+  cap: {
+    title: "Máximo diario",
+    pending: "Máximo diario, pendiente",
+    notHeard: (amount, date) => `Ese dispositivo aún no conoce su máximo diario. Hasta que tenga señal, o hasta el ${date}, todavía puede pagar hasta ${amount}.`,
   },
 
   terms: {
@@ -397,10 +404,9 @@ export default {
 
   lost: {
     title: "Darlo por perdido",
-    what: (name, amount) => [
-      `«${name}» no recibirá más crédito, y podrás añadir otro dispositivo en su lugar.`,
-      `Quien lo tenga quizá pueda gastar todavía hasta ${amount}. Su crédito queda retenido, y a continuación verás cómo recuperarlo.`,
-    ],
+    what: (name) => `«${name}» no recibirá más crédito, y podrás añadir otro dispositivo en su lugar.`,
+    risk: (amount) => `Quien lo tenga quizá pueda gastar todavía hasta ${amount}. Su crédito queda retenido, y a continuación verás cómo recuperarlo.`,
+    unknownRisk: "Quien lo tenga quizá pueda gastar todavía lo que lleva.",
     next: "Escanear mi hoja de recuperación",
   },
 
@@ -432,6 +438,7 @@ export default {
     expired: "Este dispositivo lleva demasiado tiempo sin señal para pagar. No se ha perdido nada: busca señal y volverá a funcionar.",
     clock: "La fecha o la hora de este dispositivo han estado mal, y quizá otros no puedan comprobar sus pagos. Ajusta el reloj y busca señal.",
     paused: "Las recargas están en pausa, así que este dispositivo solo puede gastar lo que tiene. Termina la pausa en Ajustes.",
+    closed: "Los gestores han cerrado tu cuenta. Los pagos que te hagan siguen llegando. Habla con un gestor para saldar lo que debas o cobrar lo que quede.",
     suspended: "Los gestores han suspendido o cerrado tu cuenta, así que tus dispositivos solo pueden gastar lo que tienen. Los pagos que te hagan siguen llegando. Habla con un gestor.",
     lost: "Este dispositivo se dio por perdido, y ha dejado de pagar. Quítalo en Ajustes y vuelve a añadirlo.",
     copy: "Esta cartera es una copia o viene de una copia de seguridad, y ha dejado de pagar. Quítala en Ajustes y vuelve a añadirla.",
