@@ -201,7 +201,7 @@ func (w *Wallet) NewSheet(ctx context.Context, k Key) (None, error) {
 func (w *Wallet) Rejoin(ctx context.Context, k Key) (None, error) {
 	key, err := k.parse()
 	status, statusErr := w.device.Status()
-	heard, heardErr := w.history.Heard()
+	heard, heardErr := w.device.LastHeard()
 	book, bookErr := w.notebook.Read()
 	if err := cmp.Or(err, statusErr, heardErr, bookErr); err != nil {
 		return None{}, err
@@ -242,7 +242,7 @@ func (w *Wallet) hasRecoveryKey() bool {
 
 // RecoveryPublicKey returns the account's, as of the last sync. It is zero while the account has only an invitation, which a steward has seen.
 func (w *Wallet) RecoveryPublicKey() (protocol.PublicKey, error) {
-	heard, err := w.history.Heard()
+	heard, err := w.device.LastHeard()
 	if err != nil || heard.Account == nil {
 		return protocol.PublicKey{}, cmp.Or(err, protocol.Errorf(protocol.Unavailable, "the wallet has not read its account yet"))
 	}

@@ -16,8 +16,7 @@ func (w *Wallet) named(d Draft) Draft {
 	if d.Stranger = d.Stranger || d.Name == "" && slices.Contains(w.strangers(), d.Account); d.Stranger {
 		return d
 	}
-	names, _ := w.history.Names() // the account's number will do
-	d.Name = cmp.Or(names.Of(d.Account, w.device.Roster()), d.Name)
+	d.Name = cmp.Or(w.member.NameOf(d.Account), d.Name)
 	return d
 }
 

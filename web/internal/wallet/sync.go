@@ -45,13 +45,10 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 
 // refresh syncs the device, and keeps what it hears of the account.
 func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (client.Reconnected, error) {
-	heard, _ := w.history.Heard() // no sync fails for want of it
-	o := client.ReconnectOptions{MaxNews: recent, HandIn: wish.HandIn, Read: wish.Read || heard.Account == nil, Returning: wish.Returning}
-	// A new member may open a stall before the next sync, so every wallet counts as a till unless its history shows only payments out.
-	known := w.history.Lines(device.NewestOnly)
-	o.Till = len(known) == 0 || slices.ContainsFunc(known, func(line protocol.Line) bool { return line.To == w.account() })
+	heard, _ := w.device.LastHeard() // no sync fails for want of it
+	o := client.ReconnectOptions{HandIn: wish.HandIn, Read: wish.Read || heard.Account == nil, Returning: wish.Returning}
 	strangers := w.strangers()
-	r, err := c.Refresh(ctx, w.device, w.history, o)
+	r, err := w.member.Refresh(ctx, c, o)
 	if r.Refilled && len(strangers) > 0 { // it has now heard of any loss
 		err = cmp.Or(err, w.notebook.Set(func(b *notebook) { b.Strangers = nil }))
 	}
@@ -63,17 +60,21 @@ func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (
 
 // FillHistory fetches one page of what the wallet lacks of the statement, if it lacks any.
 func (w *Wallet) FillHistory(ctx context.Context, _ None) (None, error) {
-	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error { return c.Fill(ctx, w.device, w.history) })
+	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		_, err := c.Fill(ctx, w.device)
+		return err
+	})
 }
 
 // HasNews reports whether the balance has moved since the last sync, or that sync left out the news. A till asks this
 // while it shows a request, since a read costs the committee far less than a sync.
 func (w *Wallet) HasNews(ctx context.Context, _ None) (moved bool, err error) {
-	heard, err := w.history.Heard()
+	summary, err := w.member.Summary()
+	heard := summary.Heard
 	if err != nil || heard.Account == nil {
 		return false, err
 	}
-	if w.history.Behind() { // the balance that it has may count a payment that it has not heard of
+	if summary.Behind { // the balance that it has may count a payment that it has not heard of
 		return true, nil
 	}
 	account, err := w.readAccount(ctx)

@@ -2,12 +2,13 @@
 
 import { keepOffline } from "./offline.js";
 import { carry, funds } from "./screens/funds.js";
-import { history, payment, rename } from "./screens/history.js";
+import { history } from "./screens/history.js";
 import { home } from "./screens/home.js";
 import { install, showDownload } from "./screens/install.js";
 import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
 import { abandon, forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
 import { pay, payTo, refund } from "./screens/pay.js";
+import { payment, rename } from "./screens/payment.js";
 import { scanReceipt } from "./screens/receive.js";
 import { addDevice, newSheet, pause, rejoin, reportLost, retire, retired } from "./screens/safety.js";
 import { broken, device, pickLanguage, settings, signal } from "./screens/settings.js";

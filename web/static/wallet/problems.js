@@ -46,8 +46,8 @@ const refusals = {
   noCode: ["no_code"],
 };
 
-/** Why a receipt is kept but not called good, where it is not simply that this device cannot check it. */
-const doubts = { maybeRepeated: ["wrong_till", "restored_copy"], payerLost: ["payer_lost"], mustTrust: ["much_unconfirmed"], notWhole: ["needs_payer"], payerMustSync: ["payer_must_sync"], yourTerms: ["outside_terms"], newerReceipt: ["newer_version"], tillDropped: ["stranded"], notAddedUp: ["not_added_up"] };
+/** Why a receipt is kept but not called good, where there is more to say than its sales.Doubt does. */
+const doubts = { payerLost: ["payer_lost"], mustTrust: ["much_unconfirmed"], notWhole: ["needs_payer"], payerMustSync: ["payer_must_sync"], yourTerms: ["outside_terms"], newerReceipt: ["newer_version"], tillDropped: ["stranded"] };
 
 /** Why handing a receipt in has not settled it. */
 const waits = { waitsForPayer: ["needs_payer"], waitsForCredit: ["no_credit"], waitsForText: ["too_long", "needs_rest"] };
@@ -59,7 +59,7 @@ export const problemOf = (code) => nameIn(refusals, code) ?? "other";
 /** After these failures, what was asked for may have been saved all the same: the storage failed late, or the program died. */
 export const mayBeSaved = (code) => ["maybe_saved", "stopped"].includes(code);
 
-export const doubtOf = (code) => nameIn(doubts, code) ?? "cannotCheck";
+export const doubtOf = ({ doubt, reason }) => (doubt === "maybe_old" ? "maybeRepeated" : (nameIn(doubts, reason) ?? "cannotCheck"));
 
 export const waitOf = (code) => nameIn(waits, code) ?? "waitsForStewards";
 

@@ -22,8 +22,17 @@ let queued = false;
 
 /** Syncs after any sync in flight. Rejects if this one fails. */
 export function sync(args = {}) {
-  const done = queue.then(() => attempt(args));
-  queue = done.catch(() => {}); // the failure is in state.syncError
+  return betweenSyncs(() => attempt(args));
+}
+
+/**
+ * Runs a job after any sync in flight, and before the next.
+ * @template T
+ * @param {() => Promise<T>} job
+ */
+export function betweenSyncs(job) {
+  const done = queue.then(job);
+  queue = done.then(() => {}, () => {}); // a sync's failure is in state.syncError
   return done;
 }
 

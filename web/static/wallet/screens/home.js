@@ -97,6 +97,7 @@ function warnings() {
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
   return [
     badNews(),
+    state.unreadable && notice("bad", state.unreadable === "not_saved" ? t.problems.noRoomToUpdate : explain(state.unreadable)),
     (state.mayHaveExpired || state.clockSlow) && notice("warn", t.problems.clock),
     expiring && notice("warn", t.problems.expiring(daysLeft())),
     owed > 0 && notice("warn", t.problems.owed(money(owed))),

@@ -10,10 +10,10 @@ import { amountField, attestedName, deviceName, deviceRow, failure, form, knownN
 import { explain, mayBeSaved } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { present } from "../shell.js";
-import { change, state } from "../state.js";
+import { change, changeAtOnce, state } from "../state.js";
 import { syncSoon } from "../sync.js";
 import { noTopUps } from "./funds.js";
-import { aboutPayment, showPaid, unsure } from "./history.js";
+import { aboutPayment, showPaid, unsure } from "./payment.js";
 
 export function pay(_, signal) {
   syncSoon(); // another of the account's devices may have paid a part
@@ -70,7 +70,7 @@ export const refund = aboutPayment((original, signal) => {
     amountField(t.amount, { required: true, value: typed(original.refundable), hint: t.pay.refundUpTo(money(original.refundable)) }),
   ];
   return { title: t.payment.refund, back: `payment/${id}`, body: form({ fields, label: t.next, submit }) };
-}, true);
+});
 
 /** Only a name that the committee attests is the title. The member's own name for the account goes below it. */
 function payee({ account, stranger = false, name = stranger ? "" : attestedName(account) }) {
@@ -104,6 +104,7 @@ function confirm(draft, signal) {
 
 function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
   const progress = h("div", { role: "status" });
+  const attempt = crypto.randomUUID();
   const submit = async () => {
     // Only a draft with the request's own amount still has its text. The request may have aged, or been paid in part, since it was read.
     const again = draft.text && (await call("readRequest", { text: draft.text }));
@@ -112,7 +113,7 @@ function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
     const waiting = draft.amount <= state.remaining ? t.gap.asking : t.gap.fetching(money(state.remaining));
     const slow = setTimeout(() => fill(progress, notice("info", waiting)), 500);
     try {
-      showPaid(draft, await change("pay", draft));
+      showPaid(draft, await changeAtOnce("pay", { ...draft, attempt }));
       syncSoon();
     } catch (error) {
       if (mayBeSaved(error.code)) return present(unsure, { title: t.pay.title, words: t.problems.maybePaid }); // even if it was called off
