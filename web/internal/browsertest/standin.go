@@ -19,9 +19,9 @@ import (
 )
 
 // A StandIn serves the wallet, and answers for all the nodes of a ledger in this process, whose web addresses must be empty.
-// It is for tests that need another date, so the pages that it serves keep the ledger's time. It serves no service worker.
 type StandIn struct {
 	Origin string
+	Routes *http.ServeMux
 	// NoSignal cuts off the nodes, but not the site.
 	NoSignal atomic.Bool
 }
@@ -35,7 +35,7 @@ const shiftedClock = `{
 }
 `
 
-// NewStandIn starts one.
+// NewStandIn starts one. If now is not nil, its pages keep that time, and it serves no service worker.
 func NewStandIn(t testing.TB, roster *protocol.Roster, nodes client.Transport, now func() time.Time) *StandIn {
 	site, err := web.New(roster)
 	require.NoError(t, err)
@@ -48,9 +48,11 @@ func NewStandIn(t testing.TB, roster *protocol.Roster, nodes client.Transport, n
 		fmt.Fprintf(w, shiftedClock+"%s", time.Until(now()).Milliseconds(), file.Body)
 	}
 	routes.Handle("/", files)
+	if s.Routes = routes; now != nil {
 	routes.HandleFunc("/sw.js", http.NotFound)
 	routes.HandleFunc("/common/core.js", withClock)
 	routes.HandleFunc("/common/worker.js", withClock)
+}
 	routes.HandleFunc(wire.Path, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		request, err := wire.DecodeRequest(body)
