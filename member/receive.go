@@ -1,6 +1,9 @@
 package member
 
 import (
+	"cmp"
+
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -9,6 +12,7 @@ import (
 type Outcome string
 
 const (
+	NotPaid  Outcome = "not_paid"  // only Review finds this
 	NotNew   Outcome = "not_new"   // the seller has counted this payment already, or has refunded it
 	Doubted  Outcome = "doubted"   // see Verdict.Doubt
 	ARefund  Outcome = "refund"    // it pays back an earlier payment, and is no sale
@@ -36,11 +40,47 @@ func (a Account) Receive(receipt *protocol.Receipt, at sales.Counter) (Verdict, 
 	if err != nil {
 		return Verdict{}, err
 	}
+	return verdictOn(taken), nil
+}
+
+// OnScreen is what a seller has been told of a receipt.
+type OnScreen struct {
+	Ticket  sales.Ticket
+	Doubted bool
+	Pending protocol.Amount // of its Sum
+}
+
+// Review returns a new verdict if the receipt has been refused since, or if a doubt about it or its bill has ended.
+// The caller must show that. Otherwise the verdict on the screen stands, and Review returns nil. It needs no network.
+func (a Account) Review(shown OnScreen, at sales.Counter) (*Verdict, error) {
+	taken, err := device.FromTable(a.Device, func(t *sales.Table) *sales.Taken {
+		k, found := t.Retake(shown.Ticket, at)
+		surer := shown.Doubted && k.Why == protocol.OK || cmp.Or(k.Bill, new(sales.Collected)).Pending < shown.Pending
+		if !found || !surer && k.Progress != sales.Refused {
+			return nil
+		}
+		t.Showing(k)
+		return &k
+	})
+	if taken == nil {
+		return nil, err
+	} else if taken.Bill != nil && taken.Bill.Due > 0 { // only the device can ask for the rest
+		*taken.Bill, err = a.Device.Collect(taken.Bill.Ref, 0)
+	}
+	return new(verdictOn(*taken)), err
+}
+
+func verdictOn(taken sales.Taken) Verdict {
 	v := Verdict{Taken: taken, Outcome: Good, Doubt: sales.DoubtOf(taken.Why)}
+	if taken.OtherTill && taken.Why != sales.Stranded { // no sync ends this doubt, so it comes first
+		v.Doubt = sales.MaybeOld
+	}
 	if taken.Bill != nil {
 		v.Sum = new(billOf(*taken.Bill))
 	}
 	switch {
+	case v.Progress == sales.Refused:
+		v.Outcome, v.Doubt = NotPaid, ""
 	case v.Old:
 		v.Outcome = NotNew
 	case v.Doubt != "":
@@ -56,7 +96,7 @@ func (a Account) Receive(receipt *protocol.Receipt, at sales.Counter) (Verdict, 
 	case v.Surplus():
 		v.Outcome = Surplus
 	}
-	return v, nil
+	return v
 }
 
 // Told notes that the seller could read a verdict, so that its receipt is a replay from now on.

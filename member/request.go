@@ -134,22 +134,32 @@ type Noticed struct {
 	Taken    []string         `json:"taken"`   // those whose receipts the device has
 }
 
-// Notice returns nil unless confirmed payments cover a request. Otherwise the caller must tell the seller, and only once:
-// their receipts buy no goods from now on, and the next call finds them Counted. It needs no network.
+// Arrived returns nil unless confirmed payments cover a request. It changes nothing, and needs no network.
+func (a Account) Arrived(r Request) (*Noticed, error) { return device.FromTable(a.Device, r.arrivedIn) }
+
+func (r Request) arrivedIn(t *sales.Table) *Noticed {
+	sum, n := t.Collect(r.Reference, 0), &Noticed{}
+	for _, p := range sum.Payments {
+		if p.Status == sales.Confirmed && !slices.Contains(r.Earlier, p.ID) {
+			n.Payments, n.Amount = append(n.Payments, p), n.Amount+p.Amount
+		}
+	}
+	if n.Amount < max(1, r.Amount) || sum.Paid < r.Whole { // the rest does not end a sale whose earlier parts are in doubt
+		return nil
+	}
+	return n
+}
+
+// Notice is Arrived for a caller that then tells the seller, and only once: the
+// payments' receipts buy no goods from now on, and the next call finds them Counted.
 func (a Account) Notice(r Request) (*Noticed, error) {
 	return device.FromTable(a.Device, func(t *sales.Table) *Noticed {
-		sum, n := t.Collect(r.Reference, 0), &Noticed{}
-		for _, p := range sum.Payments {
-			if p.Status == sales.Confirmed && !slices.Contains(r.Earlier, p.ID) {
-				n.Payments, n.Amount = append(n.Payments, p), n.Amount+p.Amount
-			}
+		n := r.arrivedIn(t)
+		if n != nil {
+			n.Counted, n.Taken = t.Count(r.Reference, func(s *sales.Sale) bool {
+				return slices.ContainsFunc(n.Payments, func(p *sales.Payment) bool { return p.ID == s.ID() })
+			})
 		}
-		if n.Amount < max(1, r.Amount) || sum.Paid < r.Whole { // the rest does not end a sale whose earlier parts are in doubt
-			return nil
-		}
-		n.Counted, n.Taken = t.Count(r.Reference, func(s *sales.Sale) bool {
-			return slices.ContainsFunc(n.Payments, func(p *sales.Payment) bool { return p.ID == s.ID() })
-		})
 		return n
 	})
 }

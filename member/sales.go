@@ -3,7 +3,6 @@ package member
 import (
 	"cmp"
 	"context"
-	"strings"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -26,7 +25,7 @@ type Search struct {
 
 // A Cursor says where a search goes on.
 type Cursor struct {
-	// The number is a string in JSON, since it is too large for JavaScript.
+	// Date is how far the search has come, in Unix seconds. The number is a string in JSON, since it is too large for JavaScript.
 	Date   int64  `json:"date"`
 	Number uint64 `json:"number,string"`
 	// Beyond says that the device has no more, so that going on needs signal.
@@ -56,7 +55,7 @@ func (a Account) Sales(ctx context.Context, c *client.Client, s Search) (Found, 
 		if next != nil {
 			return Found{found, &Cursor{Date: next.Date, Number: next.Number}}
 		} else if t.Floor.At != 0 && !s.Oldest && s.From <= t.Floor.At.Add(sales.ShowWithin) {
-			return Found{found, &Cursor{Beyond: true}}
+			return Found{found, &Cursor{Date: t.Floor.At.Std().Unix(), Beyond: true}}
 		}
 		return Found{Payments: found}
 	})
@@ -80,28 +79,32 @@ func (a Account) beyond(ctx context.Context, c *client.Client, cursor []byte, q 
 			}
 		}
 		if n := len(page.Lines); len(next) > 0 && (n == 0 || q.From <= page.Lines[n-1].Confirmed.Add(sales.ShowWithin)) {
-			found.Next = &Cursor{Beyond: true, Page: next}
+			if found.Next = (&Cursor{Beyond: true, Page: next}); n > 0 {
+				found.Next.Date = page.Lines[n-1].Confirmed.Std().Unix()
+			}
 		}
 		return found
 	})
 }
 
-func (s Search) matcher() func(*sales.Payment) bool {
-	words := strings.Fields(protocol.Fold(pointed(s.Text)))
-	return func(p *sales.Payment) bool {
-		if s.Trade && !p.Trade || len(words) == 0 {
-			return p.Trade || !s.Trade
-		}
-		texts := []string{p.Name, p.Note, p.Amount.String(), p.Other.String()}
-		if s.Nickname != nil {
-			texts = append(texts, s.Nickname(p))
-		}
-		return protocol.HasWords(pointed(strings.Join(texts, " ")), words)
+// FetchNames asks for the names that the newest payments lack, if any do. Nodes leave names out in a rush.
+func (a Account) FetchNames(ctx context.Context, c *client.Client) (fetched bool, _ error) {
+	own := a.Device.Identity().Account
+	nameless, err := device.FromTable(a.Device, func(t *sales.Table) []*sales.Payment {
+		found, _ := t.List(sales.Query{Limit: 1, Effort: effort, Keep: func(p *sales.Payment) bool {
+			return p.Name == "" && p.Listed && p.Status == sales.Confirmed && p.Kind == protocol.MovedBySpend && p.Other != own && p.Other != protocol.Reserve
+		}})
+		return found
+	})
+	if len(nameless) == 0 {
+		return false, err
 	}
+	page, _, err := c.Lines(ctx, a.Device, sales.Gap{Top: nameless[0].Height})
+	if err != nil {
+		return false, err
+	}
+	return true, a.edit(func(t *sales.Table) { t.KeepNames(page) })
 }
-
-// pointed lets "12,50" find 12.50.
-func pointed(text string) string { return strings.ReplaceAll(text, ",", ".") }
 
 // Troubled lists up to limit of the payments that are pending, were refused or wait, newest first, however old they are.
 func (a Account) Troubled(limit int) ([]*sales.Payment, error) {

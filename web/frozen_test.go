@@ -171,7 +171,9 @@ func TestFrozenWalletsOpenWholeAndGoOnTrading(t *testing.T) {
 		require.Subset(t, []string{"device", "notebook", "receipts"}, slices.Collect(maps.Keys(db.lists)))
 	}
 	stall := wallets["stall"]
-	scan := func(name string) (wallet.Received, error) { return stall.Receive(ctx, wallet.Receiving{Text: l.texts[name]}) }
+	scan := func(name string) (wallet.Received, error) {
+		return stall.Receive(ctx, wallet.Receiving{Text: l.texts[name]})
+	}
 	for _, name := range []string{"old part", "settled", "refunded", "unsettled", "staff's"} {
 		_, err := scan(name)
 		require.Equal(t, sales.AlreadyReceived, protocol.CodeOf(err), name)

@@ -28,7 +28,9 @@ func (d *database) write(change func()) error {
 }
 
 func (d *database) keepOnly(names ...string) error {
-	return d.write(func() { maps.DeleteFunc(d.lists, func(name string, _ [][]byte) bool { return !slices.Contains(names, name) }) })
+	return d.write(func() {
+		maps.DeleteFunc(d.lists, func(name string, _ [][]byte) bool { return !slices.Contains(names, name) })
+	})
 }
 
 func (d *database) open(name string) device.Storage { return &list{database: d, name: name} }
@@ -52,6 +54,8 @@ func (l *list) set(records [][]byte) error {
 	return err
 }
 
-func (l *list) Append(r []byte) error  { return l.set(append(slices.Clip(l.lists[l.name]), bytes.Clone(r))) }
+func (l *list) Append(r []byte) error {
+	return l.set(append(slices.Clip(l.lists[l.name]), bytes.Clone(r)))
+}
 func (l *list) Replace(r []byte) error { return l.set([][]byte{bytes.Clone(r)}) }
 func (l *list) Unlock()                {}

@@ -38,6 +38,20 @@ type Payment struct {
 	RefundOf protocol.SpendID `json:"-"`
 	Trade    bool             `json:"-"` // it belongs in the Takings
 	Listed   bool             `json:"-"` // the statement has it
+	Height   uint64           `json:"-"` // at which it does
+	// Change is what it has done to the balance that the device shows. Income counts only once it is confirmed.
+	Change protocol.Amount `json:"-"`
+	own    bool            // it is from the account to itself
+}
+
+// Signed returns the amount as income, which is negative for a payment out.
+func (p *Payment) Signed() protocol.Amount {
+	if p.own {
+		return 0
+	} else if p.Incoming {
+		return p.Amount
+	}
+	return -p.Amount
 }
 
 // describe leaves out what is owed on the payment's bill.
@@ -45,7 +59,10 @@ func (t *Table) describe(s *Sale, v Verdict) *Payment {
 	p := &Payment{
 		ID: s.ID(), Kind: s.Kind, Incoming: s.To == t.Account, Other: t.otherIn(s), Name: s.Name, Amount: s.Amount,
 		Time: s.Date * 1000, PayersDate: s.Time * 1000, Refund: s.isRefund(), Status: v.Progress, Reason: OfPayer(v.Why),
-		Spend: s.SpendID, RefundOf: s.Refund, Trade: t.isTrade(s), Listed: v.Listed,
+		Spend: s.SpendID, RefundOf: s.Refund, Trade: t.isTrade(s), Listed: v.Listed, Height: s.Line.Stamp.Height, own: s.From == s.To,
+	}
+	if p.Status == Confirmed || !p.Incoming && p.Status != Refused {
+		p.Change = p.Signed()
 	}
 	if p.Name == "" || !t.Roster.OnPath(protocol.Stamp{Epoch: s.NamedIn}) {
 		p.Name = t.NameOf(p.Other)

@@ -1,6 +1,9 @@
 package sales
 
 import (
+	"maps"
+	"slices"
+
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -39,6 +42,16 @@ func (t *Table) Unchanged(account protocol.AccountID, since uint32) bool {
 func (t *Table) KeepCardName(account protocol.AccountID, name string) {
 	if t.NameOf(account) == "" {
 		t.keepName(account, name, true)
+	}
+}
+
+// KeepNames keeps those that came with a page.
+func (t *Table) KeepNames(p Page) {
+	if !t.Roster.OnPath(p.Stamp) {
+		return
+	}
+	for _, account := range slices.Sorted(maps.Keys(p.Names)) {
+		t.keepName(account, p.Names[account], false)
 	}
 }
 

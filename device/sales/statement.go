@@ -3,7 +3,6 @@ package sales
 import (
 	"bytes"
 	"encoding/json"
-	"maps"
 	"math"
 	"slices"
 
@@ -190,9 +189,7 @@ func (t *Table) list(p Page, first uint64) (paid []PaidBill) {
 			answered = append(answered, FirstRef(s.Ref))
 		}
 	}
-	for _, account := range slices.Sorted(maps.Keys(p.Names)) {
-		t.keepName(account, p.Names[account], false)
-	}
+	t.KeepNames(p)
 	for _, ref := range answered {
 		if b, ok := t.paidBill(ref); ok && b.Paid > t.bill(t.Account, ref).reported {
 			t.editBill(t.Account, ref, func(row *bill) { row.reported = b.Paid })

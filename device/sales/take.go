@@ -111,6 +111,7 @@ func (t *Table) Take(c Checked, at *Counter) (Taken, error) {
 	k.OtherTill = s.Receipt.Found&(OtherTill|OldPayment) == OtherTill && !NamesTill(s.Ref)
 	if at != nil {
 		t.compare(&k, *at)
+		t.Showing(k)
 	}
 	return k, nil
 }
@@ -302,9 +303,30 @@ func (t *Table) compare(k *Taken, at Counter) {
 	if asked != "" || at.Amount == 0 && TillOf(answered) == t.Device {
 		if sum := t.Collect(cmp.Or(asked, answered), at.Amount); sum.inParts() && !k.Unasked || at.AlwaysSum && asked != "" {
 			k.Bill = &sum
-			t.Count(sum.Ref, func(s *Sale) bool { return !s.Has(Shown) })
 		}
 	}
+}
+
+// Showing notes that the seller is being shown a receipt's Bill, if it has one. Take does that itself.
+func (t *Table) Showing(k Taken) {
+	if k.Bill != nil {
+		t.Count(k.Bill.Ref, func(s *Sale) bool { return !s.Has(Shown) })
+	}
+}
+
+// Retake judges a kept receipt again, as things now stand. It changes nothing, so a caller that shows the result must call Showing.
+func (t *Table) Retake(ticket Ticket, at Counter) (k Taken, found bool) {
+	s := t.shown(ticket.SpendID, ticket.Signer)
+	if s == nil {
+		return k, false
+	}
+	k = Taken{Received: t.received(s), ID: s.ID(), Ticket: ticket, Own: s.From == s.To}
+	t.compare(&k, at)
+	// Being paid does not show that a receipt which could not be checked is new, unless it answers the request that was just made.
+	if k.Why == protocol.OK && s.Receipt.Found&^unpaid != 0 && (at.Ref == "" || k.Unasked) {
+		k.Why = WrongTill
+	}
+	return k, true
 }
 
 // Told notes that the seller has had a receipt's verdict, so that the receipt is a replay from now on.

@@ -49,10 +49,10 @@ func NewStandIn(t testing.TB, roster *protocol.Roster, nodes client.Transport, n
 	}
 	routes.Handle("/", files)
 	if s.Routes = routes; now != nil {
-	routes.HandleFunc("/sw.js", http.NotFound)
-	routes.HandleFunc("/common/core.js", withClock)
-	routes.HandleFunc("/common/worker.js", withClock)
-}
+		routes.HandleFunc("/sw.js", http.NotFound)
+		routes.HandleFunc("/common/core.js", withClock)
+		routes.HandleFunc("/common/worker.js", withClock)
+	}
 	routes.HandleFunc(wire.Path, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		request, err := wire.DecodeRequest(body)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/member"
@@ -41,7 +42,7 @@ type Exported struct {
 // A history with a gap is still exported, since a device that has lost its place may never fill it, but a row says so.
 func (w *Wallet) Export(ctx context.Context, e Exporting) (Exported, error) {
 	book, bookErr := w.bookToShow()
-	before, err := w.member.Summary()
+	before, err := w.own.Summary()
 	at := *cmp.Or(e.After, &Progress{Balance: before.Balance, Incomplete: before.Lacks || before.Behind})
 	found, searchErr := w.search(ctx, book, member.Search{Oldest: true, Limit: exportRows, After: at.Cursor})
 	if err := cmp.Or(bookErr, err, searchErr); err != nil {
@@ -67,7 +68,7 @@ func (w *Wallet) Export(ctx context.Context, e Exporting) (Exported, error) {
 
 // head has the headings, and a row for whatever keeps the payments from adding up to the balance.
 func (w *Wallet) head(e Exporting, at Progress) (string, error) {
-	now, err := w.member.Summary()
+	now, err := w.own.Summary()
 	var head strings.Builder
 	out := table.NewWriter(&head, "time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of", "balance_change")
 	if at.Incomplete || now.Lacks || now.Behind || now.Balance != at.Balance { // another tab may have synced or paid meanwhile
@@ -75,7 +76,7 @@ func (w *Wallet) head(e Exporting, at Progress) (string, error) {
 	}
 	if now.Since != 0 {
 		var sum any = at.Balance - at.Sum
-		if account := now.Heard.Account; account == nil || account.SalesOnly {
+		if self, _ := client.DeviceIn(now.Heard.Account, w.device.Identity().Device); self.ReceiveOnly { // it is not told the balance
 			sum = ""
 		}
 		out.Row("", "earlier", "", "", "", "", "", e.Words["earlier"], "", "", sum)

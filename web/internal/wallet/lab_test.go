@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	lab "ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/protocol"
@@ -40,7 +40,7 @@ func (w *wiretap) Submit(ctx context.Context, node protocol.Node, command []byte
 	w.note("command: %d bytes, and %d back", len(command), len(reply.Confirmation))
 	if m := fixture.Must(protocol.DecodeCommand(w.ledger, command)); m.Sync != nil {
 		for _, e := range m.Sync.Segment.All() {
-			w.note("entry: %s to %s, granted %d, requested %t in %d bytes", e.Amount, e.To, e.GrantedAt, device.NamesTill(e.Ref), len(e.Ref))
+			w.note("entry: %s to %s, granted %d, requested %t in %d bytes", e.Amount, e.To, e.GrantedAt, sales.NamesTill(e.Ref), len(e.Ref))
 		}
 	}
 	return reply, err
@@ -89,7 +89,7 @@ func asWallet(p *phone) player {
 
 func asLab(p *phone) player {
 	ctx := p.t.Context()
-	own := fixture.Must(lab.Open(lab.Config{Roster: p.config.Roster, Now: p.config.Now, Storage: p.config.deviceStorage(), Lists: p.config.Storage}))
+	own := fixture.Must(lab.Open(lab.Config{Roster: p.config.Roster, Now: p.config.Now, Storage: p.config.home()}))
 	newClient := func() *client.Client { return client.New(own.Roster(), p.config.Transport, client.Options{}) }
 	return player{
 		sync: func(wish SyncWish) {
@@ -121,7 +121,7 @@ func outage(t *testing.T, as func(*phone) player) []string {
 		p.config.Transport = tap
 	}
 	payer, till := as(buyer), as(stall)
-	for i := range protocol.Amount(recent + 10) { // more than one sync's news
+	for i := range protocol.Amount(client.NewestLines + 10) { // more than one sync's news
 		shown := i < 6
 		if receipt := payer.pay(stall, 1+i, i%2 == 0, shown); shown {
 			till.take(receipt)

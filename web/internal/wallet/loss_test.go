@@ -110,7 +110,7 @@ func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer(t *te
 	id := fixture.Must(pat.Pay(t.Context(), pat.scan(zed.ask("5")))).ID
 	view := pat.view()
 	listed := view.Payments[slices.IndexFunc(view.Payments, func(p *Payment) bool { return p.ID == id })]
-	for where, p := range map[string]*Payment{"the payment just made": fixture.Must(pat.Payment(t.Context(), Lookup{id})), "the list of payments": listed} {
+	for where, p := range map[string]*Payment{"the payment just made": fixture.Must(pat.Payment(t.Context(), Lookup{id})).Payment, "the list of payments": listed} {
 		if p.Name == "Ana" {
 			t.Errorf("%s shows Ana's name", where)
 		}

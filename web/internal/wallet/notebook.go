@@ -2,12 +2,12 @@ package wallet
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -47,11 +48,11 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if account, err := protocol.ParseAccount(s.Text); err == nil {
 		return w.named(Draft{Account: account}), w.checkPayee(account)
 	}
-	r, err := w.member.Read(s.Text)
+	r, err := w.own.Read(s.Text)
 	if err != nil {
 		return Draft{}, err
 	}
-	w.member.KeepPayee(s.Text, r.To)
+	w.own.KeepPayee(s.Text, r.To)
 	draft := Draft{Account: r.To, Name: r.Payee, Amount: r.Amount, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
 	draft.Stranger = r.Payee == "" && w.device.IsBehind(s.Text)
 	if r.Single {
@@ -110,7 +111,7 @@ func (w *Wallet) DraftRefund(ctx context.Context, r Refunding) (Draft, error) {
 	}
 	d, err := w.Draft(ctx, Typed{Draft: Draft{Refund: original.Spend}, Account: original.Other.String(), Amount: r.Amount})
 	if err == nil {
-		_, err = w.member.DraftRefund(original.Spend, d.Amount)
+		_, err = w.own.DraftRefund(original.Spend, d.Amount)
 	}
 	return d, err
 }
@@ -154,7 +155,7 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (Paid, error) {
 	draft, name := member.Draft{Bill: d.bill(), Note: d.Note}, device.Name{Text: cmp.Or(d.Attempt, rand.Text()), Brief: true}
 	draft.Wanted = ctx // the job's own context may have timed out, and then hides that it was called off
 	err := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
-		paid, err = w.member.Pay(ctx, c, name, draft)
+		paid, err = w.own.Pay(ctx, c, name, draft)
 		return err
 	})
 	return Paid{paid.ID, paid.Seq, paid.Receipt, paid.Owed, paid.Remaining}, err
@@ -173,7 +174,7 @@ type Made struct{ Seq uint64 }
 
 // Receipt returns the text that the payee scans.
 func (w *Wallet) Receipt(_ context.Context, m Made) (string, error) {
-	text, err := w.member.Receipt(m.Seq)
+	text, err := w.own.Receipt(m.Seq)
 	if err != nil {
 		if old := w.oldReceipt(m.Seq); old != "" {
 			return old, nil

@@ -30,7 +30,7 @@ func (w *Wallet) Request(_ context.Context, a Asking) (_ Request, err error) {
 			return Request{}, err
 		}
 	}
-	return w.member.Request(ask)
+	return w.own.Request(ask)
 }
 
 // Receiving is a receipt, and the request that it should answer, if one was shown.
@@ -107,7 +107,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	var v member.Verdict
 	receipt, err := w.device.ReadReceipt(io.MultiReader(strings.NewReader(in.Text), cmp.Or[io.Reader](in.Rest, strings.NewReader(""))))
 	if err == nil {
-		v, err = w.member.Receive(receipt, counterOf(in.Request))
+		v, err = w.own.Receive(receipt, counterOf(in.Request))
 	}
 	if err != nil {
 		return Received{}, protocol.Errorf(sales.OfPayer(protocol.CodeOf(err)), "%v", err)
@@ -115,21 +115,25 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	return receivedOf(v), nil
 }
 
-// Reviewing names a verdict that is on the screen.
+// Reviewing is a verdict that is on the screen, and its request.
 type Reviewing struct {
-	Ticket  Ticket
+	Received
 	Request *Request
 }
 
-// Review gives that verdict again, as things now stand.
-func (w *Wallet) Review(_ context.Context, r Reviewing) (Received, error) {
-	v, err := w.member.Review(r.Ticket.ticket, counterOf(r.Request))
-	return receivedOf(v), err
+// Review returns the verdict that must take its place, or nil if it stands.
+func (w *Wallet) Review(_ context.Context, r Reviewing) (*Received, error) {
+	shown := member.OnScreen{Ticket: r.Ticket.ticket, Doubted: r.Doubt != "", Pending: cmp.Or(r.Parts, new(Parts)).Pending}
+	v, err := w.own.Review(shown, counterOf(r.Request))
+	if v == nil || err != nil {
+		return nil, err
+	}
+	return new(receivedOf(*v)), nil
 }
 
 // Told notes that a receipt's verdict could be read, so that the receipt is a replay from now on.
 func (w *Wallet) Told(_ context.Context, t Ticket) (None, error) {
-	return None{}, w.member.Told(t.ticket)
+	return None{}, w.own.Told(t.ticket)
 }
 
 // PaymentOf finds what the wallet knows of a receipt that it has had before. The start of its text is enough.
@@ -147,16 +151,16 @@ func (w *Wallet) PaymentOf(ctx context.Context, s Scanned) (member.Sale, error) 
 
 // Excess is how much too much a request's bill has brought, less its refunds.
 func (w *Wallet) Excess(_ context.Context, r Request) (protocol.Amount, error) {
-	bill, err := w.member.Bill(r)
+	bill, err := w.own.Bill(r)
 	return bill.Excess, err
 }
 
 // Arrived returns nil unless the statement shows a request to be paid.
 func (w *Wallet) Arrived(_ context.Context, r Request) (*member.Noticed, error) {
-	return w.member.Arrived(r)
+	return w.own.Arrived(r)
 }
 
 // Counted must succeed before the till calls such a sale good, and be called once for each verdict. See member.Account.Notice.
 func (w *Wallet) Counted(_ context.Context, r Request) (*member.Noticed, error) {
-	return w.member.Notice(r)
+	return w.own.Notice(r)
 }

@@ -24,7 +24,7 @@ func (w *Wallet) Search(ctx context.Context, s member.Search) (member.Found, err
 
 func (w *Wallet) search(ctx context.Context, book notebook, s member.Search) (found member.Found, err error) {
 	step := func(ctx context.Context, c *client.Client) (err error) {
-		found, err = w.member.Sales(ctx, c, s)
+		found, err = w.own.Sales(ctx, c, s)
 		return err
 	}
 	if s.Nickname = book.nickname; s.After != nil && s.After.Beyond {
@@ -36,13 +36,22 @@ func (w *Wallet) search(ctx context.Context, book notebook, s member.Search) (fo
 	return found, err
 }
 
+// FetchNames asks for any names that the newest payments lack, and reports whether it had to.
+func (w *Wallet) FetchNames(ctx context.Context, _ None) (fetched bool, err error) {
+	err = w.online(ctx, patience, func(ctx context.Context, c *client.Client) (err error) {
+		fetched, err = w.own.FetchNames(ctx, c)
+		return err
+	})
+	return fetched, err
+}
+
 // A Lookup names one payment.
 type Lookup struct{ ID string }
 
 // Payment finds a payment that the device has, with what can be done about it.
 func (w *Wallet) Payment(_ context.Context, l Lookup) (member.Sale, error) {
 	book, bookErr := w.notebook.Read()
-	sale, err := w.member.Sale(l.ID)
+	sale, err := w.own.Sale(l.ID)
 	if err := cmp.Or(bookErr, err); err != nil {
 		return member.Sale{}, err
 	}
@@ -65,7 +74,7 @@ type Takings struct {
 
 // Takings needs no network, and reads no payment.
 func (w *Wallet) Takings(_ context.Context, day Day) (Takings, error) {
-	totals, err := w.member.Takings(protocol.Time(day.From), protocol.Time(day.To))
-	summary, summaryErr := w.member.Summary()
+	totals, err := w.own.Takings(protocol.Time(day.From), protocol.Time(day.To))
+	summary, summaryErr := w.own.Summary()
 	return Takings{totals, summary.Since != 0 && protocol.Time(day.From) <= summary.Since.Add(sales.ShowWithin)}, cmp.Or(err, summaryErr)
 }

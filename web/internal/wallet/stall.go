@@ -16,7 +16,7 @@ func (w *Wallet) named(d Draft) Draft {
 	if d.Stranger = d.Stranger || d.Name == "" && slices.Contains(w.strangers(), d.Account); d.Stranger {
 		return d
 	}
-	d.Name = cmp.Or(w.member.NameOf(d.Account), d.Name)
+	d.Name = cmp.Or(w.own.NameOf(d.Account), d.Name)
 	return d
 }
 

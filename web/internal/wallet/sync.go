@@ -3,12 +3,10 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A SyncWish says why a sync is made, which matters in a rush. See client.ReconnectOptions.
@@ -48,7 +46,7 @@ func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (
 	heard, _ := w.device.LastHeard() // no sync fails for want of it
 	o := client.ReconnectOptions{HandIn: wish.HandIn, Read: wish.Read || heard.Account == nil, Returning: wish.Returning}
 	strangers := w.strangers()
-	r, err := w.member.Refresh(ctx, c, o)
+	r, err := w.own.Refresh(ctx, c, o)
 	if r.Refilled && len(strangers) > 0 { // it has now heard of any loss
 		err = cmp.Or(err, w.notebook.Set(func(b *notebook) { b.Strangers = nil }))
 	}
@@ -69,7 +67,7 @@ func (w *Wallet) FillHistory(ctx context.Context, _ None) (None, error) {
 // HasNews reports whether the balance has moved since the last sync, or that sync left out the news. A till asks this
 // while it shows a request, since a read costs the committee far less than a sync.
 func (w *Wallet) HasNews(ctx context.Context, _ None) (moved bool, err error) {
-	summary, err := w.member.Summary()
+	summary, err := w.own.Summary()
 	heard := summary.Heard
 	if err != nil || heard.Account == nil {
 		return false, err

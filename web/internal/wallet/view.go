@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -65,7 +66,7 @@ type View struct {
 func (w *Wallet) View(ctx context.Context, _ None) (View, error) {
 	book, bookErr := w.bookToShow()
 	status, statusErr := w.device.Status()
-	summary, summaryErr := w.member.Summary()
+	summary, summaryErr := w.own.Summary()
 	payments, paymentsErr := w.worthShowing(ctx, book)
 	notices, err := w.device.Notices()
 	if err := cmp.Or(bookErr, statusErr, err); err != nil {
@@ -119,7 +120,7 @@ func unconfirmed(status device.Status) int {
 func (w *Wallet) worthShowing(ctx context.Context, book notebook) ([]*Payment, error) {
 	const mostTroubled = 500
 	newest, newestErr := w.search(ctx, book, member.Search{Limit: recent})
-	older, err := w.member.Troubled(mostTroubled)
+	older, err := w.own.Troubled(mostTroubled)
 	older = slices.DeleteFunc(older, func(p *Payment) bool {
 		return slices.ContainsFunc(newest.Payments, func(n *Payment) bool { return n.ID == p.ID })
 	})

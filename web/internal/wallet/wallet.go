@@ -13,13 +13,15 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // Refusals that the wallet adds to those of the device and the committee.
 const (
-	NotAReceipt      protocol.Code = "not_a_receipt"
-	OwnAccount       protocol.Code = "own_account"
+	NotAReceipt protocol.Code = "not_a_receipt"
+	OwnAccount  protocol.Code = "own_account"
 )
 
 // recent is how many of the newest payments a View has.
@@ -54,7 +56,7 @@ type Wallet struct {
 	config    Config
 	device    *device.Device
 	notebook  *storage.Value[notebook]
-	member member.Account
+	own       member.Account
 	recovery  *storage.Value[string]             // see RecoveryList
 	trouble   atomic.Value                       // a client.Trouble
 	paying    atomic.Pointer[context.CancelFunc] // of the latest payment
@@ -81,7 +83,7 @@ func Open(config Config) (*Wallet, error) {
 	w := &Wallet{
 		config:   config,
 		device:   d,
-		member: member.Account{Device: d},
+		own:      member.Account{Device: d},
 		notebook: storage.NewValue[notebook](config.Storage(notebookList)),
 		recovery: storage.NewValue[string](config.Storage(RecoveryList)),
 	}

@@ -8,7 +8,7 @@ import { heading, time } from "../format.js";
 import { t } from "../language.js";
 import { failure, form, paymentRow } from "../parts.js";
 import { lastList } from "../shell.js";
-import { change, follow, state, update } from "../state.js";
+import { change, follow, refresh, state, update } from "../state.js";
 import { betweenSyncs, catchUp } from "../sync.js";
 
 const pageRows = 50;
@@ -99,9 +99,10 @@ async function exportAll() {
   download(`tallyline-${state.account}.csv`, "text/csv", file);
 }
 
-/** Routine syncs fetch older payments too, but only a page at a time. */
+/** Routine syncs fetch older payments too, but only a page at a time, and in a rush with no names. */
 export async function fetchOlder(signal) {
   while (state.historyLacks && !signal.aborted && (await change("fillHistory").catch(() => false)));
+  if (state.link === "idle" && (await call("fetchNames").catch(() => false))) await refresh().catch(reportError);
 }
 
 export const whatIsMissing = () => (state.historyBehind ? notice("info", t.history.behind) : state.historyLacks && notice("info", t.history.lacks));

@@ -92,7 +92,7 @@ async function noticePayment(request, checks, signal) {
     if (!sale) return void (noticed = false); // another tab has just heard of a loss
     const { payments, amount, counted, taken } = sale;
     // A receipt that this screen has just taken gets no verdict but this one. Any other may have had one already.
-    const again = counted || (await Promise.all((taken ?? []).map((id) => tookAsNew(checks, id)))).includes(false);
+    const again = counted || (await Promise.all(taken.map((id) => tookAsNew(checks, id)))).includes(false);
     if (signal.aborted) return;
     const [{ other, name, time }] = payments;
     present(kept, { outcome: "good", amount, from: other, name, time, confirmed: true, request, again, bill: request.reference });
@@ -159,10 +159,9 @@ function tooMuch({ bill }, signal) {
 
 /** A verdict is given afresh if its payment is refused, or once a doubt about it or its bill has ended. */
 function keepUnderReview(received, signal) {
-  const { ticket, request, again, doubt, parts } = received;
-  const isNews = (now) => now.outcome === "not_paid" || (doubt && !now.doubt) || (now.parts?.pending ?? 0) < parts?.pending;
+  const { request, again } = received;
   const show = (now) => (now.outcome === "not_paid" ? present(bad, { request, code: now.reason }) : present(kept, { ...now, request, again }));
-  follow(() => call("review", { ticket, request }), (now) => isNews(now) && show(now), signal);
+  follow(() => call("review", received), (now) => now && show(now), signal);
 }
 
 /** The tone, the picture and the heading of a member.Outcome. */

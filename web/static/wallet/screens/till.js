@@ -13,7 +13,7 @@ import { present } from "../shell.js";
 import { change, changeAtOnce, follow, state } from "../state.js";
 import { catchUp } from "../sync.js";
 import { whyStopped } from "./funds.js";
-import { whatIsMissing } from "./history.js";
+import { fetchOlder, whatIsMissing } from "./history.js";
 import { notKept } from "./install.js";
 import { showRequest } from "./receive.js";
 
@@ -93,6 +93,7 @@ export function takings(argument, signal) {
   const daysAgo = Math.max(0, parseInt(argument) || 0);
   const place = h("div.stack");
   catchUp();
+  if (state.historyLacks) fetchOlder(signal);
   const ask = () => Promise.all([takingsOf(daysAgo), call("search", { ...spanOf(daysAgo), trade: true, limit: listedSales })]);
   follow(ask, ([totals, found]) => fill(place, sums(totals, found)), signal, (error) => fill(place, failure(error)));
   const days = h("div.pair", {}, link(`takings/${daysAgo + 1}`, ".plain", t.takings.earlier), daysAgo > 0 && link(`takings/${daysAgo - 1}`, ".plain", t.takings.later));
