@@ -80,7 +80,7 @@ func (l *log) from(seq uint64) log {
 	if passed := int(seq/markEvery) - int(l.base.Seq/markEvery); passed > 0 {
 		rest.base, rest.data = l.marks[passed-1].position, l.data[l.marks[passed-1].offset:]
 	}
-	for e := (protocol.Entry{Time: l.base.Time}); rest.base.Seq < seq; {
+	for e := (protocol.Entry{Time: rest.base.Time}); rest.base.Seq < seq; {
 		rest.data = readEntry(rest.data, &e)
 		rest.base = rest.base.after(&e)
 	}

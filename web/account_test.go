@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
@@ -216,7 +217,7 @@ func TestLong_HistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
 	ada := readyMember(t, c, "Ada Thorne", 400_00, "Stall tablet")
 	ferry, orchard, tom := c.OpenAccount("", 0).Account, c.OpenAccount("", 0).Account, c.OpenAccount("", 300_00).Account
 	tomsPhone := c.AddDevice(tom, "", 100_00)
-	ref := fmt.Sprint("Fence mending ", device.TillPrefix, c.Account(ada.key.Account).Devices[1].Device) // from the phone's printed code, so that it is the phone's to refund
+	ref := fmt.Sprint("Fence mending ", sales.TillPrefix, c.Account(ada.key.Account).Devices[1].Device) // from the phone's printed code, so that it is the phone's to refund
 	if _, err := tomsPhone.Spend(device.Bill{To: ada.key.Account, Amount: 45_00, Ref: ref}); err != nil {
 		t.Fatal(err)
 	}

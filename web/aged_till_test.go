@@ -56,9 +56,7 @@ func ageTill(b *testing.B, days int) *agedTill {
 	var behind atomic.Int64
 	behind.Store(int64(days) * int64(24*time.Hour))
 	now := func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
-	defer func(founded protocol.Time) { fixture.Founded = founded }(fixture.Founded)
-	fixture.Founded = protocol.TimeOf(now().Add(-time.Minute))
-	t := &agedTill{b: b, ledger: ledgertest.Found(ledgertest.Options{Now: now}), db: &database{lists: map[string][][]byte{}}, dir: b.TempDir()}
+	t := &agedTill{b: b, ledger: ledgertest.Found(ledgertest.Options{Now: now, Founded: protocol.TimeOf(now())}), db: &database{lists: map[string][][]byte{}}, dir: b.TempDir()}
 
 	t.folder = folder.Open(t.dir)
 	_, _, err := t.folder.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
@@ -106,7 +107,7 @@ func TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 		device.Stranded:          "may go to another member",
 	} {
 		ada.suppose(map[string]any{"payments": []any{map[string]any{
-			"id": reason, "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": time.Now().UnixMilli(), "status": "pending", "reason": reason,
+			"id": reason, "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": time.Now().UnixMilli(), "status": "pending", "reason": reason, "doubt": sales.DoubtOf(reason),
 		}}})
 		ada.Eval(`(id) => { location.hash = "payment/" + id }`, reason)
 		ada.See(words)

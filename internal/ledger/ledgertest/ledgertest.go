@@ -21,9 +21,10 @@ const Lifetime = protocol.DefaultGrantLifetime
 
 // Options found a Committee. The zero value is the one that New uses.
 type Options struct {
-	Nodes int // 0 means seven
-	Rules int // 0 means the newest
-	// Now, if set, dates each block, and should start at fixture.Founded. Without
+	Nodes   int           // 0 means seven
+	Rules   int           // 0 means the newest
+	Founded protocol.Time // 0 means fixture.Founded
+	// Now, if set, dates each block, and should start at Founded. Without
 	// it, each block takes a millisecond and Pass moves the clock.
 	Now func() time.Time
 	// Unchecked takes commands' signatures on trust, for speed.
@@ -68,10 +69,10 @@ func New(t testing.TB) *Committee {
 
 // Found founds a ledger. What must succeed and does not panics.
 func Found(o Options) *Committee {
-	coop := fixture.NewUnder(cmp.Or(o.Rules, protocol.NewestRules), "Test", cmp.Or(o.Nodes, 7))
+	coop := fixture.NewAt(cmp.Or(o.Founded, fixture.Founded), cmp.Or(o.Rules, protocol.NewestRules), "Test", cmp.Or(o.Nodes, 7))
 	c := &Committee{
 		Founding: coop.Roster, Stewards: coop.Stewards, fail: log.Panic, coop: coop, unchecked: o.Unchecked, secrets: protocol.SecretsOf(fixture.Seal), clock: o.Now,
-		ledger: ledger.New(coop.Charter), now: fixture.Founded.Std(), history: newHistory(),
+		ledger: ledger.New(coop.Charter), now: coop.Charter.Founded.Std(), history: newHistory(),
 	}
 	c.follow(coop.Roster)
 	c.apply()

@@ -86,8 +86,8 @@ func (c *backedUp) payer(t *testing.T) *device.Device {
 	return d
 }
 
-// The first sale's hand-in is then only in a page of the shelf, and its payer is never heard of again.
-func TestLong_AfterALossALockedWalletHandsInASaleFromItsShelf(t *testing.T) {
+// The first sale's payer is never heard of again.
+func TestLong_AfterALossALockedWalletHandsInASaleThatHadSettled(t *testing.T) {
 	t.Parallel()
 	c := &backedUp{live: ledgertest.New(t), backup: ledgertest.New(t)}
 	sheet, sinceFounding := protocol.NewRecoveryKey(0), max(0, time.Since(fixture.Founded.Std()))
@@ -134,15 +134,6 @@ func TestLong_AfterALossALockedWalletHandsInASaleFromItsShelf(t *testing.T) {
 		sell(regular, device.Bill{Amount: 1})
 	}
 	hasPaid(4_20)
-	require.Equal(t, "true", stall.Eval(`async () => {
-		const done = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
-		const database = await done(indexedDB.open((await indexedDB.databases()).find(({ name }) => !name.includes("#")).name));
-		const page = IDBKeyRange.bound(["shelf-hand-ins-1", 0], ["shelf-hand-ins-1", Infinity]);
-		const pieces = await done(database.transaction("records").objectStore("records").getAll(page));
-		database.close();
-		return pieces.length > 4 && pieces.every((piece) => piece.sealed);
-	}`), "the page is stored, encrypted and in pieces")
-
 	stall.call("setLock", map[string]string{"passphrase": "2468"})
 	stall.phone.Crash()
 	c.mu.Lock()
