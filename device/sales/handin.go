@@ -42,7 +42,10 @@ func (t *Table) HandIns(q *Question) (stretches [][]byte, command []byte) {
 // Recall gives a payment from KeepUnseen its receipt.
 func (t *Table) Recall(q *Question, receipt *protocol.Receipt) {
 	if s := t.get(q.key); s != nil {
-		t.keepHandIn(s, handIn{packed: packHandIns(t.Roster.Ledger, receipt)})
+		t.change(s, func() {
+			s.Marks |= Recalled
+			t.keepHandIn(s, handIn{packed: packHandIns(t.Roster.Ledger, receipt)})
+		})
 	}
 }
 

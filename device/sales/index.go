@@ -22,7 +22,7 @@ const (
 	theRivals    = 'v'
 
 	byBill     = 'b' // the payee and the FirstRef; the bill's own row has no more than that
-	byOriginal = 'f' // refunds and makings good, by the spend that they answer
+	byOriginal = 'f' // refunds, by the spend that they pay back
 	byNumber   = 'i' // a spend's device and number, or the height of any other movement
 	laterParts = 'm'
 	byPayer    = 'o' // open receipts, by the payer's account
@@ -151,9 +151,6 @@ func (t *Table) entries(s *Sale, v Verdict) (e [7]entry) {
 	}
 	if s.isRefund() {
 		e[3].key = s.appendTo(spendKey(byOriginal, s.Refund))
-	} else if s.Kind == protocol.MovedByMakingGood {
-		original, _ := protocol.ParseSpend(s.Ref)
-		e[3].key = s.appendTo(spendKey(byOriginal, original))
 	}
 	if s.Has(Follows) {
 		e[4].key = s.in(laterParts)

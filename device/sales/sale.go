@@ -47,6 +47,7 @@ const (
 	Listed   Marks = 1 << iota // the statement has it
 	Shown                      // this device was shown its receipt
 	Unseen                     // a simulation stood in for that
+	Recalled                   // and has since made the receipt
 	Dated                      // the till's own clock gave its Date
 	Untold                     // the seller may not have had the receipt's verdict
 	Lapsed                     // the receipt was paid, every grant that could back it has expired, and its hand-in is gone

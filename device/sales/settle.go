@@ -173,6 +173,10 @@ func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 		s := t.asked(q)
 		switch {
 		case s == nil || !t.judge(s).Open:
+		case fate == Paid && s.Marks&(Unseen|Recalled) == Unseen: // A paid receipt is kept so that it cannot be shown again, and this one cannot be.
+			t.remove(s)
+			s.Answer = Answer{Fate: fate, Stamp: a.Stamp}
+			news = append(news, t.received(s))
 		case fate != protocol.OK:
 			known := s.Answer.Fate == fate
 			if t.change(s, func() { t.decide(s, q, Answer{Fate: fate, Stamp: a.Stamp, At: a.At}) }); !known {

@@ -30,8 +30,9 @@ func (k *Takings) add(o Takings, sign int) {
 
 // isTrade reports whether a row is a sale, a refund of one, or what the cooperative has paid or taken back for one.
 func (t *Table) isTrade(s *Sale) bool {
-	sale := s.Kind == protocol.MovedBySpend && (s.To == t.Account) != s.isRefund()
-	return s.From != s.To && (sale || s.Kind == protocol.MovedByMakingGood || s.Kind == protocol.MovedByRecouping)
+	in := s.To == t.Account
+	sale := s.Kind == protocol.MovedBySpend && in != s.isRefund()
+	return s.From != s.To && (sale || s.Kind == protocol.MovedByMakingGood && in || s.Kind == protocol.MovedByRecouping && !in)
 }
 
 func (t *Table) takingsOf(s *Sale, v Verdict) Takings {
