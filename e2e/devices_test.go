@@ -256,3 +256,14 @@ func TestPaymentsSaysWhenTheNewestMayBeMissing(t *testing.T) {
 	w.do("sync --device till --hand-in")
 	w.equal("it warns after the sync that it advised", warns(), false)
 }
+
+func TestCreditOnALostDeviceIsGivenAsTheCause(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "old")
+	w.do("device lost CHARTER --recovery farm.key %d", w.do("sync --device old --want 100.00").Device)
+	w.do("device add CHARTER --recovery farm.key --device new")
+	w.says(w.text("sync --device new"), "No refill: 100.00 is tied up")
+	w.says(w.refused("over_grant", "pay --device new %s 5.00", w.member("shop", "0")).Message, "it needs credit that is tied up")
+	w.try("sync --device old")
+	w.says(w.text("payments --device old"), "no longer told")
+}

@@ -108,6 +108,8 @@ func waysToPay(gap client.Gap, fetched bool) string {
 	case len(ways) > 0:
 	case elsewhere+gap.Free >= gap.Missing:
 		return "where there is signal, `surrender` on the others and use --fetch"
+	case elsewhere+gap.Free+gap.TiedUp >= gap.Missing:
+		return "it needs credit that is tied up, and `tallyline balance` says how that comes back"
 	default:
 		return "even together that was too little"
 	}

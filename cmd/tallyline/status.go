@@ -111,7 +111,7 @@ func statusCommand() *cobra.Command {
 		s, err := d.Status()
 		heard, _ := openHistory(folderOf(cmd)).Heard() // the device's own status does not need it
 		full := fullStatus{statusOf(s), heard.Account}
-		if heard.Account != nil && heard.Account.SalesOnly {
+		if s.Stopped == protocol.Lost || heard.Account != nil && heard.Account.SalesOnly {
 			full.LastSeen = nil
 		}
 		full.notices = noticesOf(d)
@@ -127,6 +127,7 @@ type payments struct {
 	Behind   bool              `json:"behind,omitzero"` // as in client.History.Behind
 	notices
 	device protocol.DeviceID
+	lost   bool
 }
 
 func paymentsCommand() *cobra.Command {
@@ -141,6 +142,8 @@ func paymentsCommand() *cobra.Command {
 		open, err := d.AllOpenBills()
 		p := payments{Made: orEmpty(made), Received: orEmpty(received), notices: noticesOf(d), device: d.Identity().Device}
 		p.Behind = openHistory(folderOf(cmd)).Behind()
+		status, _ := d.Status() // only for the wording
+		p.lost = status.Stopped == protocol.Lost
 		for _, bill := range open {
 			if bill.Excess > 0 {
 				p.Overpaid = append(p.Overpaid, bill)
@@ -161,7 +164,9 @@ func orEmpty[T any](list []T) []T {
 }
 
 func (p payments) Text(w io.Writer) {
-	if p.Behind {
+	if p.lost {
+		fmt.Fprintln(w, "This device is lost or retired, so it is no longer told of the account's payments.")
+	} else if p.Behind {
 		fmt.Fprintln(w, "Partly synced: the newest payments may be missing, so a paid bill may seem owed, and one paid twice may not show. `tallyline sync --hand-in` fetches them.")
 	}
 	if len(p.Made)+len(p.Received)+len(p.Owed)+len(p.Overpaid) == 0 {

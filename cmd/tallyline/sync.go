@@ -70,6 +70,9 @@ func syncCommand() *cobra.Command {
 		}
 		if r.Account != nil && !r.Account.SalesOnly {
 			result.Balance = &r.Account.Balance
+			if gap := client.GapOf(r.Synced.Status, r.Account, 0, time.Now()); len(gap.Others) == 0 {
+				result.tiedUp = gap.TiedUp
+			}
 		}
 		result.notices = noticesOf(s.device)
 		return result, nil
@@ -108,6 +111,7 @@ type syncResult struct {
 	HandedIn int               `json:"handed_in,omitzero"`
 	ComeBack int               `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
 	Balance  *protocol.Amount  `json:"balance,omitzero"`     // the account's, if signal lasted
+	tiedUp   protocol.Amount   // if no other device has credit to give back
 }
 
 func (r syncResult) Text(w io.Writer) {
@@ -115,7 +119,9 @@ func (r syncResult) Text(w io.Writer) {
 		fmt.Fprintf(w, "Confirmed up to entry %d. ", r.Confirmed)
 	}
 	fmt.Fprintln(w, r.grant())
-	if r.Refusal != protocol.OK {
+	if r.Refusal == protocol.NoCredit && r.tiedUp > 0 {
+		fmt.Fprintf(w, "No refill: %s is tied up on devices that are lost or expired; `tallyline balance` says how it comes back.\n", r.tiedUp)
+	} else if r.Refusal != protocol.OK {
 		fmt.Fprintf(w, "No refill: %v.\n", r.Refusal.Err())
 	}
 	var sum protocol.Amount

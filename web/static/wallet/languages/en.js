@@ -23,7 +23,7 @@ export default {
   notYet: "Not yet",
 
   tabs: { label: "Main", home: "Wallet", history: "History", settings: "Settings" },
-  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", behind: "Partly synced", silent: "Not answering", failed: "Not synced" },
+  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", behind: "Partly synced", lost: "Reported lost", silent: "Not answering", failed: "Not synced" },
   status: { saved: "On its way", pending: "Not checked", confirmed: "Confirmed", refused: "Not paid" },
   kinds: {
     advance: "Advance from the reserve", repayment: "Advance paid back", dues: "Monthly dues", sales_dues: "Dues on your sales", write_off: "Debt written off",
@@ -100,6 +100,7 @@ export default {
     untilWithSignal: (date) => `until ${date}`,
     notSynced: "It gets more when there is signal",
     elsewhere: "Your credit is on your other devices",
+    allTiedUp: "Your credit is tied up on a device that is lost or away",
     atLimit: (amount) => `You get no more credit until your balance is above ${amount}`,
     seeAll: "See all your credit",
     pay: "Pay",
@@ -283,6 +284,7 @@ export default {
     export: "Export",
     exportLacks: "Payments may be missing from this file, perhaps in the middle. Open the history with signal, wait until they have arrived, and export it again.",
     behind: "The newest payments may not be on this device yet. They arrive with signal. Until then, an export lacks them too.",
+    lost: "This device was reported lost, so it is no longer told your balance or new payments. Look on a device that is in use.",
     lacks: "Some older payments are not on this device yet. They arrive with signal. Until then, an export lacks them too.",
   },
 
@@ -323,6 +325,9 @@ export default {
     now: "This device now has",
     still: "This device still has",
     later: "Your choice takes effect when there is signal.",
+    capped: (cap) => `That is all it can have for now, since its daily maximum is ${cap}.`,
+    tiedUp: (amount) => `That is all it can have for now, since ${amount} is tied up on a device that is lost or away.`,
+    noMore: "That is all that your balance and credit limit allow for now.",
     short: "That is all it can have for now. For more, open Tallyline with signal on your other devices, and then here again.",
   },
 
@@ -456,6 +461,9 @@ export default {
     onOtherDevice: (has, device) => `This device can pay only ${has}, because your credit is also on ${device}. Pay from there, or pay a part from each.`,
     onNoOneDevice: (has) => `This device can pay only ${has}, and none of your others has the whole amount on it. Pay a part from each.`,
     overLimit: (most) => `Your limit lets you pay only ${most} just now. Pay a part, or ask a steward to raise it.`,
+    overCap: (cap) => `This device's daily maximum is ${cap}. Pay a part, or pay from another device.`,
+    restTiedUp: (most, tied) => `You can pay only ${most} just now, because ${tied} is tied up on a device that is lost or away. Press “Tied up” to see how it comes back.`,
+    tiedUpAndOver: (most, tied) => `You can pay only ${most} just now. Another ${tied} is tied up on a device that is lost or away, and even with that, this is beyond your credit limit.`,
     theirTerms: "Nothing was paid. They take this payment only once it is confirmed. Find signal, and try again.",
     badAmount: "That is not an amount. Write it like 12.50.",
     tooMuch: "That is more than is left. Write a smaller amount.",

@@ -23,7 +23,7 @@ export default {
   notYet: "Todavía no",
 
   tabs: { label: "Principal", home: "Cartera", history: "Historial", settings: "Ajustes" },
-  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", behind: "Al día en parte", silent: "No responde", failed: "Sin actualizar" },
+  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", behind: "Al día en parte", lost: "Dado por perdido", silent: "No responde", failed: "Sin actualizar" },
   status: { saved: "En camino", pending: "Sin comprobar", confirmed: "Confirmado", refused: "No pagado" },
   kinds: {
     advance: "Anticipo de la reserva", repayment: "Anticipo devuelto", dues: "Cuota mensual", sales_dues: "Cuota sobre tus ventas", write_off: "Deuda condonada",
@@ -100,6 +100,7 @@ export default {
     untilWithSignal: (date) => `hasta el ${date}`,
     notSynced: "Recibirá más cuando haya señal",
     elsewhere: "Tu crédito está en tus otros dispositivos",
+    allTiedUp: "Tu crédito está retenido en un dispositivo perdido o ausente",
     atLimit: (amount) => `No tendrás más crédito hasta que tu saldo supere ${amount}`,
     seeAll: "Ver todo tu crédito",
     pay: "Pagar",
@@ -283,6 +284,7 @@ export default {
     export: "Exportar",
     exportLacks: "En este archivo pueden faltar pagos, quizá en medio. Abre el historial con señal, espera a que lleguen y vuelve a exportarlo.",
     behind: "Puede que los últimos pagos aún no estén en este dispositivo. Llegarán con la señal. Hasta entonces, también faltarán al exportar.",
+    lost: "Este dispositivo se dio por perdido, así que ya no recibe tu saldo ni los pagos nuevos. Míralos en un dispositivo que esté en uso.",
     lacks: "Algunos pagos antiguos aún no están en este dispositivo. Llegarán con la señal. Hasta entonces, también faltarán al exportar.",
   },
 
@@ -323,6 +325,9 @@ export default {
     now: "Este dispositivo tiene ahora",
     still: "Este dispositivo sigue teniendo",
     later: "Tu elección se aplicará cuando haya señal.",
+    capped: (cap) => `Es todo lo que puede tener por ahora, porque su máximo diario es ${cap}.`,
+    tiedUp: (amount) => `Es todo lo que puede tener por ahora, porque hay ${amount} retenidos en un dispositivo perdido o ausente.`,
+    noMore: "Es todo lo que permiten por ahora tu saldo y tu límite de crédito.",
     short: "Es todo lo que puede tener por ahora. Para tener más, abre Tallyline con señal en tus otros dispositivos, y después otra vez aquí.",
   },
 
@@ -455,6 +460,9 @@ export default {
     onOtherDevice: (has, device) => `Este dispositivo solo puede pagar ${has}, porque tu crédito está también en ${device}. Paga desde allí, o paga una parte desde cada uno.`,
     onNoOneDevice: (has) => `Este dispositivo solo puede pagar ${has}, y ninguno de los otros tiene el importe entero. Paga una parte desde cada uno.`,
     overLimit: (most) => `Ahora mismo tu límite solo te deja pagar ${most}. Paga una parte, o pide a un gestor que lo suba.`,
+    overCap: (cap) => `El máximo diario de este dispositivo es ${cap}. Paga una parte, o paga desde otro dispositivo.`,
+    restTiedUp: (most, tied) => `Ahora mismo solo puedes pagar ${most}, porque hay ${tied} retenidos en un dispositivo perdido o ausente. Pulsa «Retenido» para ver cómo recuperarlos.`,
+    tiedUpAndOver: (most, tied) => `Ahora mismo solo puedes pagar ${most}. Hay otros ${tied} retenidos en un dispositivo perdido o ausente, y aun con ellos, esto supera tu límite de crédito.`,
     theirTerms: "No se ha pagado nada. Solo aceptan este pago una vez confirmado. Busca señal y vuelve a intentarlo.",
     badAmount: "Eso no es un importe. Escríbelo así: 12,50.",
     tooMuch: "Es más de lo que queda. Escribe un importe menor.",

@@ -20,6 +20,9 @@ export function whyStopped() {
   return why === "suspended" && state.funds?.closed ? "closed" : why;
 }
 
+/** A device that was reported lost may not read its account, so all that it knows of that is old. */
+export const isLost = () => state.stopped === "lost";
+
 /** Why this device can get no more credit, if it cannot. */
 export const noTopUps = () => whyStopped() || (state.funds?.paused && "paused");
 
@@ -37,6 +40,7 @@ export function elsewhere() {
 
 export function funds() {
   const page = { title: t.funds.title, back: "home", watch: () => [state.funds, state.remaining, state.payments, state.want] };
+  if (isLost()) return { ...page, body: notice("warn", t.history.lost) };
   if (state.receiveOnly) return { ...page, body: notice("info", t.home.receiveOnly) };
   if (!state.funds) return { ...page, body: notice("info", t.funds.unknown) };
   const { set_limit: limit, advanced, dues_owed: dues, time, devices } = state.funds;
@@ -110,6 +114,15 @@ export function carry() {
   };
 }
 
+/** Why this device got less than it was set to have. */
+function whyShort() {
+  const { others, held } = elsewhere();
+  const cap = state.funds?.devices.find((d) => d.device === state.device)?.cap;
+  if (noTopUps()) return explain(noTopUps());
+  if (cap < state.want) return t.carry.capped(money(cap));
+  return others > 0 ? t.carry.short : held > 0 ? t.carry.tiedUp(money(held)) : t.carry.noMore;
+}
+
 /** Shows what came of a choice made at that time. The sync that carries it out may end while this is shown. */
 function carried(since) {
   const later = state.synced.began < since;
@@ -121,7 +134,7 @@ function carried(since) {
     body: [
       h("div.card", {}, verdict(...look, later ? t.carry.still : t.carry.now, h("p.figure", {}, money(state.remaining)))),
       later && notice("warn", t.carry.later),
-      short && notice("warn", state.stopped ? explain(state.stopped) : t.carry.short),
+      short && notice("warn", whyShort()),
       h("p.soft.centred", {}, carrying()),
       link("home", ".primary", t.done),
     ],

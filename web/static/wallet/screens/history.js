@@ -38,7 +38,7 @@ export function history(_, signal) {
   }
   async function submit() {
     let file = new Blob();
-    for (const span of await call("exportSpans")) file = new Blob([file, await call("export", { ...span, lacks: t.history.exportLacks })]); // a browser can keep a Blob on its disk
+    for (const span of await call("exportSpans")) file = new Blob([file, await call("export", { ...span, lacks: state.stopped === "lost" ? t.history.lost : t.history.exportLacks })]); // a browser can keep a Blob on its disk
     download(`tallyline-${state.account}.csv`, "text/csv", file);
   }
   search();
@@ -58,7 +58,7 @@ async function fetchOlder(signal) {
   while (state.historyLacks && !signal.aborted && (await change("fillHistory").catch(() => false)));
 }
 
-export const whatIsMissing = () => (state.historyBehind ? notice("info", t.history.behind) : state.historyLacks && notice("info", t.history.lacks));
+export const whatIsMissing = () => (state.stopped === "lost" ? notice("warn", t.history.lost) : state.historyBehind ? notice("info", t.history.behind) : state.historyLacks && notice("info", t.history.lacks));
 
 function rows({ payments, more }, showMore) {
   const days = [...Map.groupBy(payments, (p) => heading(p.time))];

@@ -10,11 +10,11 @@ import { badNews, brand, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { state } from "../state.js";
 import { sync } from "../sync.js";
-import { elsewhere, lowest, whyStopped } from "./funds.js";
+import { elsewhere, isLost, lowest, whyStopped } from "./funds.js";
 import { installNotice } from "./install.js";
 
 const warnDaysBefore = 4;
-const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], behind: ["info", "sync"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
+const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
 
 const daysLeft = () => Math.floor((state.expires - Date.now()) / dayMs);
 
@@ -28,7 +28,7 @@ export function home() {
     body: [
       stoppage(),
       state.dropped && link("rejoin", "", t.rejoin.title),
-      state.receiveOnly ? staffPurse() : purse(),
+      !isLost() && (state.receiveOnly ? staffPurse() : purse()),
       actions(),
       warnings(),
       section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
@@ -43,7 +43,7 @@ function actions() {
 }
 
 function syncButton() {
-  const link = state.link === "idle" && state.historyBehind ? "behind" : state.link;
+  const link = state.link !== "idle" ? state.link : isLost() ? "lost" : state.historyBehind ? "behind" : "idle";
   const label = t.link[link];
   const props = { id: "sync", "aria-label": t.home.syncNow(label), onclick: () => sync({ handIn: true }) };
   return h("button.button.plain.sync", props, chip(...linkLooks[link], label));
@@ -84,7 +84,8 @@ function whyNoMore() {
   if (state.funds && state.balance <= lowest()) return t.home.atLimit(money(lowest()));
   if (state.remaining > 0 || state.want === 0) return undefined;
   const { others, free, held } = elsewhere();
-  return others + held > 0 && !free && !state.unconfirmed ? t.home.elsewhere : t.home.notSynced;
+  if (free || state.unconfirmed || others + held === 0) return t.home.notSynced;
+  return others > 0 ? t.home.elsewhere : t.home.allTiedUp;
 }
 
 /** Why the device cannot pay, or gets no more. It goes above the figures, where the smallest screen shows it. */
@@ -95,14 +96,14 @@ function stoppage() {
 }
 
 function warnings() {
-  const newlyTied = state.tiedUp.amount > 0 && state.tiedUp.from > state.funds.time;
+  const newlyTied = !isLost() && state.tiedUp.amount > 0 && state.tiedUp.from > state.funds.time;
   const expiring = state.remaining > 0 && daysLeft() < warnDaysBefore;
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
   return [
     badNews(),
     (state.mayHaveExpired || state.clockSlow) && notice("warn", t.problems.clock),
     expiring && notice("warn", t.problems.expiring(daysLeft())),
-    owed > 0 && notice("warn", t.problems.owed(money(owed))),
+    owed > 0 && !isLost() && notice("warn", t.problems.owed(money(owed))),
     newlyTied && notice("info", t.problems.tiedUp(money(state.tiedUp.amount)), " ", h("a", { href: "#funds" }, t.funds.link)),
     state.worksOffline === false && notice("warn", t.problems.notKept),
     installNotice(),

@@ -131,13 +131,15 @@ function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
   ];
 }
 
-function whyNot(draft, { expired, signal, fits, missing, free, others }) {
+function whyNot(draft, { expired, signal, fits, missing, free, others, tied_up: tiedUp }) {
   if (noTopUps()) return explain(noTopUps());
   if (expired && !signal) return t.problems.expired;
   const cap = state.funds?.devices.find((d) => d.device === state.device)?.cap;
-  if (cap < draft.amount) return t.problems.overLimit(money(Math.max(fits, cap)));
+  if (cap < draft.amount) return t.problems.overCap(money(cap));
   if (free >= missing) return t.problems.needsSignal(money(fits), money(missing));
   const all = others.reduce((sum, d) => sum + d.escrow, fits + free);
+  if (all < draft.amount && all + tiedUp >= draft.amount) return t.problems.restTiedUp(money(all), money(tiedUp));
+  if (all < draft.amount && tiedUp > 0) return t.problems.tiedUpAndOver(money(all), money(tiedUp));
   if (all < draft.amount) return t.problems.overLimit(money(all));
   const here = money(signal ? fits + free : fits);
   return others[0].escrow >= draft.amount ? t.problems.onOtherDevice(here, deviceName(others[0])) : t.problems.onNoOneDevice(here);
