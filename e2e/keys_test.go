@@ -252,3 +252,9 @@ func TestABackupThatIsWrittenOverItsOwnFolderIsNoticed(t *testing.T) {
 	w.check(exec.Command("cp", "-R", w.path("backup")+"/.", w.path("phone")).Run())
 	w.refused("restored_copy", "pay --device phone %s 2.00", shop)
 }
+
+func TestARecoveryKeyThatIsGivenAsAnInvitationIsCalledWhatItIs(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00")
+	w.says(w.refused("invitation_void", "account accept CHARTER --device phone --new new.key farm.key").Message, "recovery key, and not an invitation")
+}

@@ -135,9 +135,9 @@ func TestLong_ATillForStaffIsNeverGivenCredit(t *testing.T) {
 	till := newMember(t, c, "Mill Bakery", 400_00)
 	till.Press("Join with an invitation") // the wrong button: words that are a sheet's may be an invitation that somebody else has used
 	till.paste(till.key.Text())
-	till.See("If you have joined already, use your latest recovery sheet")
-	till.Press("Back", "I have a recovery sheet")
-	till.paste(till.key.Text())
+	till.See("a recovery sheet, not an invitation", "somebody else has used it")
+	till.Inspect("whose-sheet")
+	till.Press("It is my own sheet")
 	till.Tick("It only takes payments")
 	till.Press("Start")
 	till.Until("the first sync", `async () => (await (await import("/common/core.js")).call("view")).receiveOnly`)

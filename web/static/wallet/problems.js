@@ -33,6 +33,8 @@ const refusals = {
 
   wrongWords: ["bad_recovery_key"],
   oldPaper: ["invitation_void", "not_allowed"],
+  isSheet: ["is_sheet"],
+  whichDevice: ["not_asked"],
   wrongSheet: ["wrong_sheet"],
   fiveDevices: ["too_many_devices"],
   sheetUsedUp: ["too_many_enrolments"],

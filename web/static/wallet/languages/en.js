@@ -73,6 +73,9 @@ export default {
     stuck: "Your wallet is not set up yet",
     needsSignal: "This needs signal, just this once.",
     startOver: "Start again",
+    isSheet: "These words are a recovery sheet, not an invitation. If you wrote them down or printed them yourself, they can add this device to your account.",
+    ownSheet: "It is my own sheet",
+    sentSheet: "Were they sent or given to you as an invitation? Then do not go on: somebody else has used it, and can spend from the account. Ask a steward for a new invitation.",
     onlyDevice: "Already have a wallet on another device? Go back and use your recovery sheet. An invitation reports all your other devices lost.",
   },
 
@@ -504,6 +507,8 @@ export default {
     // Joining, and the lock
     wrongWords: "A word is wrong, or that is the wrong code. Compare it with your sheet or invitation, letter by letter.",
     oldPaper: "That invitation or sheet has expired, has been used or replaced, or is for another account. If you have joined already, use your latest recovery sheet. If you have none, ask a steward.",
+    isSheet: "That is a recovery sheet, not an invitation. If it is your own, it still works: a new device takes it under “I have a recovery sheet”. If it was sent to you as an invitation, somebody else has used it, so tell a steward.",
+    whichDevice: "Your account has other devices, which are now listed above. Tick any that this one replaces, and press Start again.",
     wrongSheet: "This wallet opens only with the sheet that you had when it last synced. If you have had a new sheet since, show it the older one. An invitation will not open it, nor a sheet that is for another account.",
     sheetUsedUp: "This recovery sheet has added as many devices as it can. Keep the devices that you have, and ask a steward for a new invitation.",
     fiveDevices: "Your account already has five devices. Tick one that this device replaces.",

@@ -73,6 +73,9 @@ export default {
     stuck: "Tu cartera aún no está lista",
     needsSignal: "Hace falta señal, solo esta vez.",
     startOver: "Empezar de nuevo",
+    isSheet: "Estas palabras son una hoja de recuperación, no una invitación. Si las anotaste o imprimiste tú, sirven para añadir este dispositivo a tu cuenta.",
+    ownSheet: "Es mi propia hoja",
+    sentSheet: "¿Te las enviaron o te las dieron como invitación? Entonces no sigas: otra persona la ha usado, y puede gastar de la cuenta. Pide una invitación nueva a un gestor.",
     onlyDevice: "¿Ya tienes una cartera en otro dispositivo? Vuelve atrás y usa tu hoja de recuperación. Una invitación da por perdidos todos tus otros dispositivos.",
   },
 
@@ -503,6 +506,8 @@ export default {
     // Joining, and the lock
     wrongWords: "Hay una palabra mal, o no es el código correcto. Compáralo con tu hoja o tu invitación, letra a letra.",
     oldPaper: "Esa invitación o esa hoja ha caducado, ya se usó, se sustituyó o es de otra cuenta. Si ya te has unido, usa tu hoja de recuperación más reciente. Si no tienes ninguna, habla con un gestor.",
+    isSheet: "Eso es una hoja de recuperación, no una invitación. Si es la tuya, sigue sirviendo: en un dispositivo nuevo, pulsa «Tengo una hoja de recuperación». Si te la enviaron como invitación, otra persona la ha usado, así que avisa a un gestor.",
+    whichDevice: "Tu cuenta tiene otros dispositivos, que ahora aparecen arriba. Marca los que este sustituya, y vuelve a pulsar Empezar.",
     wrongSheet: "Esta cartera solo se abre con la hoja que tenías cuando se sincronizó por última vez. Si desde entonces tienes una hoja nueva, muéstrale la anterior. No la abre una invitación, ni la hoja de otra cuenta.",
     sheetUsedUp: "Esta hoja de recuperación ya no puede añadir más dispositivos. Conserva los que tienes y pide una invitación nueva a un gestor.",
     fiveDevices: "Tu cuenta ya tiene cinco dispositivos. Marca uno al que sustituya este.",
