@@ -1,7 +1,9 @@
 package web_test
 
 import (
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +43,25 @@ func TestLong_CreditOnALostPhoneIsCalledTiedUpAndThatPhoneShowsNoOldBalance(t *t
 	old.Press("History")
 	old.See("no longer told your balance or new payments")
 	require.NotContains(t, old.Text(), "arrive with signal")
+}
+
+// The browser's refusal of a certificate reaches the page as any other failed request, so the test fails them all.
+func TestLong_AWalletThatCannotConnectDoubtsADateThatIsFarOut(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	ada.phone.Network.Tamper(func(*http.Request, []byte, []byte) []byte { return nil })
+	ada.Press("Up to date")
+	ada.See("No signal")
+	for _, days := range []int{400, 0, -400} {
+		ada.Eval(`async (days) => {
+			Date.now = () => performance.timeOrigin + performance.now() + days * 864e5;
+			(await import("/wallet/state.js")).update({ days });
+		}`, days)
+		if days == 0 {
+			require.NotContains(t, ada.Text(), "says that today is")
+		} else {
+			ada.See("Not connected", "says that today is", time.Now().AddDate(0, 0, days).Format("2006"))
+		}
+	}
+	ada.Inspect("wrong-date")
 }

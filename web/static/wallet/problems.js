@@ -1,6 +1,7 @@
 // The Go program names many refusals, and its own messages are for operators. A member needs
 // only the cause and the remedy, which many refusals share. The words are under `problems` in each language.
 
+import { dateAdvice } from "./clock.js";
 import { t } from "./language.js";
 
 const refusals = {
@@ -69,5 +70,6 @@ export const waitOf = (code) => nameIn(waits, code) ?? "waitsForStewards";
 /** The problems that need a steward quote the code. */
 export function explain(code) {
   const words = t.problems[problemOf(code)];
+  if (code === "unavailable" && dateAdvice()) return `${words} ${dateAdvice()}`;
   return typeof words === "function" ? words(code) : words;
 }

@@ -23,7 +23,7 @@ export default {
   notYet: "Not yet",
 
   tabs: { label: "Main", home: "Wallet", history: "History", settings: "Settings" },
-  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", behind: "Partly synced", lost: "Reported lost", silent: "Not answering", failed: "Not synced" },
+  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", behind: "Partly synced", lost: "Reported lost", date: "Not connected", silent: "Not answering", failed: "Not synced" },
   status: { saved: "On its way", pending: "Not checked", confirmed: "Confirmed", refused: "Not paid" },
   kinds: {
     advance: "Advance from the reserve", repayment: "Advance paid back", dues: "Monthly dues", sales_dues: "Dues on your sales", write_off: "Debt written off",
@@ -444,7 +444,8 @@ export default {
   problems: {
     // This device
     expiring: (days) => `Find signal ${plural(days, { 0: "today", one: "within a day", other: "within # days" })}, or this device will stop paying until you do.`,
-    expired: "This device has been without signal for too long to pay. Nothing is lost: find signal, and it works again.",
+    expired: "This device has been without signal for too long to pay. Nothing is lost: find signal, and it works again. If its date is wrong, correct that first.",
+    checkDate: (date) => `This device says that today is ${date}. If that is wrong, correct it in the device's settings: with a wrong date, it cannot reach the cooperative even with signal.`,
     clock: "This device's date or time has been wrong, so others may be unable to check its payments. Set the clock, then find signal.",
     paused: "Top-ups are paused, so this device can spend only what it has. End the pause in Settings.",
     closed: "The stewards have closed your account. Payments to you still arrive. Ask a steward to settle what you owe, or to pay out what is left.",

@@ -23,7 +23,7 @@ export default {
   notYet: "Todavía no",
 
   tabs: { label: "Principal", home: "Cartera", history: "Historial", settings: "Ajustes" },
-  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", behind: "Al día en parte", lost: "Dado por perdido", silent: "No responde", failed: "Sin actualizar" },
+  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", behind: "Al día en parte", lost: "Dado por perdido", date: "Sin conexión", silent: "No responde", failed: "Sin actualizar" },
   status: { saved: "En camino", pending: "Sin comprobar", confirmed: "Confirmado", refused: "No pagado" },
   kinds: {
     advance: "Anticipo de la reserva", repayment: "Anticipo devuelto", dues: "Cuota mensual", sales_dues: "Cuota sobre tus ventas", write_off: "Deuda condonada",
@@ -443,7 +443,8 @@ export default {
   problems: {
     // This device
     expiring: (days) => `Busca señal ${plural(days, { 0: "hoy", one: "antes de un día", other: "antes de # días" })}, o este dispositivo dejará de pagar hasta que la tenga.`,
-    expired: "Este dispositivo lleva demasiado tiempo sin señal para pagar. No se ha perdido nada: busca señal y volverá a funcionar.",
+    expired: "Este dispositivo lleva demasiado tiempo sin señal para pagar. No se ha perdido nada: busca señal y volverá a funcionar. Si su fecha está mal, corrígela primero.",
+    checkDate: (date) => `Este dispositivo dice que hoy es ${date}. Si no es así, corrígelo en sus ajustes: con la fecha mal, no puede contactar con la cooperativa aunque haya señal.`,
     clock: "La fecha o la hora de este dispositivo han estado mal, y quizá otros no puedan comprobar sus pagos. Ajusta el reloj y busca señal.",
     paused: "Las recargas están en pausa, así que este dispositivo solo puede gastar lo que tiene. Termina la pausa en Ajustes.",
     closed: "Los gestores han cerrado tu cuenta. Los pagos que te hagan siguen llegando. Habla con un gestor para saldar lo que debas o cobrar lo que quede.",

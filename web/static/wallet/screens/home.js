@@ -3,6 +3,7 @@
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { chip, link, list, notice, section } from "../../common/widgets.js";
+import { dateAdvice } from "../clock.js";
 import { dayMs, deadline, money } from "../format.js";
 import { t } from "../language.js";
 import { useUpdate } from "../offline.js";
@@ -14,9 +15,11 @@ import { elsewhere, isLost, lowest, whyStopped } from "./funds.js";
 import { installNotice } from "./install.js";
 
 const warnDaysBefore = 4;
-const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
+const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], date: ["warn", "clock"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
 
 const daysLeft = () => Math.floor((state.expires - Date.now()) / dayMs);
+
+const doubtsDate = () => ["offline", "silent"].includes(state.link) && dateAdvice();
 
 export function home() {
   const recent = state.payments.slice(0, 4).map((payment) => paymentRow(payment));
@@ -26,6 +29,7 @@ export function home() {
     tab: "home",
     watch: () => [state, daysLeft()],
     body: [
+      doubtsDate() && notice("warn", dateAdvice()),
       stoppage(),
       state.dropped && link("rejoin", "", t.rejoin.title),
       !isLost() && (state.receiveOnly ? staffPurse() : purse()),
@@ -42,8 +46,15 @@ function actions() {
   return h("div.pair.actions", {}, link("pay", ".primary", icon("out"), t.home.pay), getPaid(""));
 }
 
+/** @returns {string} a key of `linkLooks` */
+function linkToShow() {
+  if (doubtsDate()) return "date";
+  if (state.link !== "idle") return state.link;
+  return isLost() ? "lost" : state.historyBehind ? "behind" : "idle";
+}
+
 function syncButton() {
-  const link = state.link !== "idle" ? state.link : isLost() ? "lost" : state.historyBehind ? "behind" : "idle";
+  const link = linkToShow();
   const label = t.link[link];
   const props = { id: "sync", "aria-label": t.home.syncNow(label), onclick: () => sync({ handIn: true }) };
   return h("button.button.plain.sync", props, chip(...linkLooks[link], label));

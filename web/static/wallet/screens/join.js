@@ -4,6 +4,7 @@ import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { choices, field, link, notice } from "../../common/widgets.js";
+import { dateAdvice } from "../clock.js";
 import { money } from "../format.js";
 import { language, languages, t } from "../language.js";
 import { askToKeepData } from "../offline.js";
@@ -122,7 +123,7 @@ function oldDevices(key, known) {
 export function enrolling() {
   const stuck = Boolean(state.syncError);
   const progress = stuck
-    ? verdict("warn", "alert", t.join.stuck, h("p", {}, state.syncError === "unavailable" ? t.join.needsSignal : explain(state.syncError)))
+    ? verdict("warn", "alert", t.join.stuck, h("p", {}, state.syncError === "unavailable" ? [t.join.needsSignal, " ", dateAdvice()] : explain(state.syncError)))
     : verdict("good", "sync", t.join.working, h("p.soft", {}, t.join.needsSignal));
   return {
     title: t.join.working,
