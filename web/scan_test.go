@@ -145,6 +145,34 @@ func TestLong_APictureOrCodeThatIsNoReceiptIsExplainedAndScanningGoesOn(t *testi
 	c.See("10.01")
 }
 
+func TestLong_ACameraThatStopsIsStartedAgainOrSaidToHaveStopped(t *testing.T) {
+	c := newCounter(t, up(t))
+	c.phone.PointCameraAt()
+	c.Eval(`() => {
+		const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+		window.tracks = [];
+		navigator.audioSession = { type: "auto" };
+		navigator.mediaDevices.getUserMedia = async (wanted) => {
+			if (window.taken) throw new DOMException("", "NotReadableError");
+			const stream = await open(wanted);
+			tracks.push(stream.getTracks()[0]);
+			return stream;
+		};
+		location.hash = "scanReceipt";
+	}`)
+	for n, stop := range []string{`tracks[0].stop()`, `Object.defineProperty(tracks[1], "muted", { value: true })`, `window.taken = true; tracks[2].stop()`} {
+		c.Until("the camera to run", `(n) => tracks.length === n && document.querySelector("video").currentTime > 0`, n+1)
+		c.Eval(`() => { ` + stop + ` }`)
+	}
+	c.See("The camera has stopped")
+	c.Inspect("camera-stopped")
+	c.holdUp(c.receipt(1), 2, 1500*time.Millisecond)
+	c.Eval(`() => (window.taken = false)`)
+	c.Press("Start the camera again")
+	c.See("10.01")
+	require.Equal(t, "playback", c.Eval(`() => navigator.audioSession.type`), "the tone must pass the mute switch")
+}
+
 // BenchmarkFrames counts the frames that a slow phone shows in a second. The films of BenchmarkScan take it to be 12.
 func BenchmarkFrames(b *testing.B) {
 	c := newCounter(b, browsertest.Up(b, "--no-demo"))

@@ -37,10 +37,16 @@ export function scanner({ prompt, use, signal }) {
     await onProgress(progress);
   }
 
-  watchCamera(video, onCamera, signal).catch(() => {
-    viewfinder.classList.add("off");
-    caption.textContent = t.problems.noCamera;
-  });
+  function startCamera() {
+    viewfinder.classList.remove("off");
+    fill(caption, prompt);
+    watchCamera(video, onCamera, signal).catch(() => {
+      const hadStarted = Boolean(video.srcObject);
+      viewfinder.classList.add("off");
+      fill(caption, hadStarted ? [t.problems.cameraStopped, " ", h("button.button", { onclick: startCamera }, t.scan.restart)] : t.problems.noCamera);
+    });
+  }
+  startCamera();
 
   const picture = pictureInput({ onProgress, complain, clear: () => fill(problem), signal });
   const [pasteButton, pasteForm] = paste(use);

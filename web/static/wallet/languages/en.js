@@ -130,6 +130,7 @@ export default {
     paste: "Paste or type",
     pasteLabel: "Paste or type the code",
     picture: "Picture",
+    restart: "Start the camera again",
   },
 
   code: { copy: "Copy as text", copied: "Copied", short: "The whole receipt does not fit in this code. Copy it as text and pass that on too, or they may not be paid until you have signal." },
@@ -526,6 +527,7 @@ export default {
     storageFailed: "The browser's storage failed, and what you last did may have been saved. Free some space, open the wallet again, and look before you repeat anything.",
     notSaved: "The browser could not save this, so nothing was done. Free some space on the device, and try again.",
     noCamera: "The camera is not available. Allow it in the browser's settings, paste the code, or choose a picture of it.",
+    cameraStopped: "The camera has stopped. Close any other app that is using it.",
     noCode: "No QR code was found in that picture. Try a closer or sharper one.",
     other: (code) => `That did not work. Open the wallet again with signal. If it goes on, show a steward this word: ${code}.`,
   },

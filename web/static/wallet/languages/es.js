@@ -130,6 +130,7 @@ export default {
     paste: "Pegar o escribir",
     pasteLabel: "Pega o escribe el código",
     picture: "Imagen",
+    restart: "Volver a encender la cámara",
   },
 
   code: { copy: "Copiar como texto", copied: "Copiado", short: "El recibo entero no cabe en este código. Cópialo como texto y pásaselo también, o quizá no cobren hasta que tengas señal." },
@@ -525,6 +526,7 @@ export default {
     storageFailed: "El almacenamiento del navegador ha fallado, y puede que lo último que hiciste se haya guardado. Libera espacio, vuelve a abrir la cartera y compruébalo antes de repetir nada.",
     notSaved: "El navegador no ha podido guardar esto, así que no se ha hecho nada. Libera espacio en el dispositivo y vuelve a intentarlo.",
     noCamera: "La cámara no está disponible. Permítela en los ajustes del navegador, pega el código o elige una imagen.",
+    cameraStopped: "La cámara se ha detenido. Cierra cualquier otra aplicación que la esté usando.",
     noCode: "No hay ningún código QR en esa imagen. Prueba con una más cercana o más nítida.",
     other: (code) => `No ha funcionado. Vuelve a abrir la cartera con señal. Si sigue pasando, enseña esta palabra a un gestor: ${code}.`,
   },
