@@ -159,7 +159,9 @@ func (q *Query) walk(c *codec.Codec, ledger Hash) {
 }
 
 // Encode returns a signed query's bytes.
-func (q *Query) Encode(ledger Hash) []byte { return encode(func(c *codec.Codec) { q.walk(c, ledger) }) }
+func (q *Query) Encode(ledger Hash) []byte {
+	return codec.Append(make([]byte, 0, 256+4*len(q.Spends)), func(c *codec.Codec) { q.walk(c, ledger) })
+}
 
 func (q *Query) message(ledger Hash) []byte { return purpose("query").tagged(ledger, q.walkSigned) }
 

@@ -17,8 +17,9 @@ func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 	if err != nil || view.Statement == nil || view.Rush {
 		return err
 	}
-	view.Names = protocol.Names{}
-	for _, line := range view.Statement.Entries {
+	view.Names = make(protocol.Names, len(view.Statement.Entries))
+	for i := range view.Statement.Entries {
+		line := &view.Statement.Entries[i]
 		other := line.From
 		if other == q.Account {
 			other = line.To
