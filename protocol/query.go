@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -187,4 +188,15 @@ func VerifyQuery(ledger Hash, raw []byte) (*Query, error) {
 		return nil, Errorf(BadSignature, "the query's signature is not valid")
 	}
 	return q, nil
+}
+
+// CursorAt returns the Cursor at which a statement, read newest first, goes on with the lines of a height. Only nodes with rules 2 know it.
+func CursorAt(height uint64) []byte { return binary.BigEndian.AppendUint64([]byte{0}, height) }
+
+// HeightOfCursor undoes CursorAt.
+func HeightOfCursor(cursor []byte) (height uint64, ok bool) {
+	if len(cursor) != 9 || cursor[0] != 0 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(cursor[1:]), true
 }

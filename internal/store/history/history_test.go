@@ -189,6 +189,26 @@ func TestStatementsAreRightAtAnyHeightAndCursorsWorkOnEveryNode(t *testing.T) {
 	}
 }
 
+func TestTheNewestLinesCanBeAskedForBetweenAnyTwoHeights(t *testing.T) {
+	const heights = 200
+	rng := rand.New(rand.NewPCG(13, 14))
+	m := newModel(rng, heights)
+	for _, generation := range []int{1, 40, 1500, DefaultGeneration} {
+		x := m.open(t, vfs.NewMem(), generation)
+		defer x.Close()
+		require.NoError(t, m.addTo(x, heights))
+		for range 200 {
+			top := rng.Uint64N(heights + 50)
+			q := protocol.Query{Height: heights - rng.Uint64N(20), Account: apart * protocol.AccountID(rng.IntN(accounts)), Limit: 20, Newest: true}
+			q.Cursor, q.Since = protocol.CursorAt(top), rng.Uint64N(top+1)
+			got, err := readStatement(q, x)
+			require.NoError(t, err)
+			want := slices.DeleteFunc(m.statement(q), func(l protocol.Line) bool { return l.Height <= q.Since || l.Height > top })
+			require.True(t, slices.Equal(got, want), "above %d, up to %d", q.Since, top)
+		}
+	}
+}
+
 func TestASpendIsShownOnlyToItsPayerAndPayeeAndOnlyFromItsHeight(t *testing.T) {
 	m := newModel(rand.New(rand.NewPCG(5, 6)), 40)
 	for _, generation := range []int{1, 40, 500, DefaultGeneration} {

@@ -40,15 +40,19 @@ func decodeCursor(b []byte) (c cursor, err error) {
 // Statement answers a QueryStatement. Like every read, it waits until q.Height has been indexed,
 // and its answer is the same on every node.
 func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Statement, error) {
-	from, err := decodeCursor(q.Cursor)
+	top, place := q.Height, q.Cursor
+	if height, ok := protocol.HeightOfCursor(place); ok && q.Newest {
+		top, place = min(top, height), nil
+	}
+	from, err := decodeCursor(place)
 	if err != nil {
 		return nil, err
 	}
 	page := &protocol.Statement{Entries: []protocol.Line{}}
 	err = x.read(ctx, q.Height, func(r *reader) {
 		within := walk{account: q.Account, low: 1, high: r.now.Postings, backward: q.Newest}
-		if q.Newest && r.now.Height > q.Height+nearBlocks {
-			within.high = r.lastAt(q.Height)
+		if q.Newest && r.now.Height > top+nearBlocks {
+			within.high = r.lastAt(top)
 		}
 		if from.Posting > 0 && q.Newest {
 			within.high = min(within.high, from.Posting)
@@ -60,7 +64,7 @@ func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Sta
 			switch {
 			case q.Newest && height <= q.Since:
 				return false
-			case height > q.Height:
+			case height > top:
 				return q.Newest
 			case number == from.Posting:
 				return fill(page, q, lines(), from)
