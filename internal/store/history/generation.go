@@ -14,6 +14,7 @@ const DefaultGeneration = 4 << 20
 // appended to, so a copy can be read without a lock, all but its newest.
 type generation struct {
 	start    uint64 // the last posting before it
+	above    uint64 // the last height before it
 	postings []span
 	count    uint32 // of items
 	chunks   []*[chunkItems]item
@@ -34,6 +35,10 @@ type item struct {
 	earlier uint32 // one more than the index of the account's item before this one
 	posting uint32 // counted from the generation's first
 	body    uint32 // its offset among that posting's
+}
+
+func generationAfter(at progress) *generation {
+	return &generation{start: at.Postings, above: at.Height}
 }
 
 func (g *generation) item(i uint32) *item { return &g.chunks[i/chunkItems][i%chunkItems] }
@@ -63,12 +68,30 @@ func (g *generation) read(i uint32) (position, body) {
 	return positionOf(g.start+uint64(it.posting)+1, uint64(i-p.first)), bodyAt(p.bodies[it.body:])
 }
 
-// find returns the body at one of the generation's positions, or nil if it is not listed under the account.
-func (g *generation) find(account protocol.AccountID, at position) (b body) {
-	if i := g.postings[at.number()-g.start-1].first + uint32(at.slot()); g.item(i).account == account {
-		_, b = g.read(i)
+// find visits those of some wants in the generation that are listed under an account. Like sorted, it lets its misses of the cache overlap.
+func (g *generation) find(account protocol.AccountID, wants []want, visit func(want, body)) {
+	var items [batch]item
+	var bodies [batch]body
+	for wants := range slices.Chunk(wants, batch) {
+		for n, w := range wants {
+			items[n] = *g.item(g.postings[w.at().number()-g.start-1].first + uint32(w.at().slot()))
+		}
+		g.fetch(items[:len(wants)], &bodies)
+		for n, w := range wants {
+			if items[n].account == account {
+				visit(w, bodies[n])
+			}
+		}
 	}
-	return b
+}
+
+// batch is how many items are fetched from memory together.
+const batch = 64
+
+func (g *generation) fetch(items []item, bodies *[batch]body) {
+	for n := range items {
+		bodies[n] = bodyAt(g.postings[items[n].posting].bodies[items[n].body:])
+	}
 }
 
 // A chain is one account's view of a generation at some moment.
@@ -132,16 +155,13 @@ func (g *generation) byAccount() []uint32 {
 // sorted visits all the items in that order. They lie all over memory, so it
 // fetches a batch at a time, in short loops whose misses of the cache overlap.
 func (g *generation) sorted(visit func(protocol.AccountID, position, body)) {
-	const batch = 128
 	var items [batch]item
 	var bodies [batch]body
 	for indexes := range slices.Chunk(g.byAccount(), batch) {
 		for n, i := range indexes {
 			items[n] = *g.item(i)
 		}
-		for n := range indexes {
-			bodies[n] = bodyAt(g.postings[items[n].posting].bodies[items[n].body:])
-		}
+		g.fetch(items[:len(indexes)], &bodies)
 		for n, i := range indexes {
 			it := &items[n]
 			visit(it.account, positionOf(g.start+uint64(it.posting)+1, uint64(i-g.postings[it.posting].first)), bodies[n])

@@ -30,10 +30,13 @@ func (p *row) head() head {
 	}
 }
 
-// posting returns as much of a run as its lines need.
-func (h *head) posting() protocol.Posting {
-	return protocol.Posting{Height: h.height, Time: h.time, Account: h.account, Accounts: h.accounts, Run: protocol.Segment{Device: h.device}}
+// describe and bounces are Posting.SpendLine and Posting.Bounces. Making a posting for each spend took as long as finding it.
+func (h *head) describe(line *protocol.Line, seq uint64, e *protocol.Entry) {
+	*line = e.Line(h.account, protocol.SpendID{Device: h.device, Seq: seq})
+	line.Height, line.Confirmed = h.height, h.time
 }
+
+func (h *head) bounces(to protocol.AccountID) bool { return to >= h.accounts }
 
 func (h *head) has(id protocol.SpendID) bool {
 	return h.device == id.Device && id.Seq-h.first < uint64(h.count)

@@ -181,7 +181,7 @@ func (x *Index) endGeneration() (write func() error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	ended, at := x.growing, x.progress
-	x.ended, x.growing = ended, &generation{start: at.Postings}
+	x.ended, x.growing = ended, generationAfter(at)
 	return func() error {
 		if err := x.writeGeneration(ended, at); err != nil {
 			return x.db.fail(err) // The token is kept, so that no later generation is written.

@@ -39,19 +39,20 @@ func rankOf(account protocol.AccountID, at position, start uint64) rank {
 	return rank(account&placeMask)<<rankBits | rank(at-positionOf(start, 0))
 }
 
-// A table lists one group's pages in one generation. Its row has the generation's start (8 bytes) and the offset of
+// A table lists one group's pages in one generation. Its row has the generation's start (8 bytes), its height (8) and the offset of
 // the first page (8). For each page there follow its first item's rank (8), its end (4) and its checksum (4).
 type table struct {
 	start, last uint64 // The generation has the postings after start, up to last.
+	height      uint64 // its last
 	offset      int64
 	records     []byte
 }
 
-const tableHeader, pageRecord = 16, 16
+const tableHeader, pageRecord = 24, 16
 
 func readTable(key, value []byte) table {
 	_, last := splitPairKey(key)
-	return table{binary.BigEndian.Uint64(value), last, int64(binary.BigEndian.Uint64(value[8:])), value[tableHeader:]}
+	return table{binary.BigEndian.Uint64(value), last, binary.BigEndian.Uint64(value[8:]), int64(binary.BigEndian.Uint64(value[16:])), value[tableHeader:]}
 }
 
 func (t *table) pages() int { return len(t.records) / pageRecord }
@@ -123,10 +124,11 @@ func (p *page) next() bool {
 
 // A pageWriter appends a generation to the file of pages, and its tables to a batch. It keeps its first error.
 type pageWriter struct {
-	x           *Index
-	batch       *pebble.Batch
-	start, last uint64
-	err         error
+	x     *Index
+	batch *pebble.Batch
+	start uint64
+	end   progress
+	err   error
 
 	unwritten   []byte
 	page        int // where the open page begins in unwritten
@@ -137,7 +139,7 @@ type pageWriter struct {
 }
 
 func (x *Index) writeGeneration(g *generation, at progress) error {
-	w := &pageWriter{x: x, batch: x.db.NewBatch(), start: g.start, last: at.Postings}
+	w := &pageWriter{x: x, batch: x.db.NewBatch(), start: g.start, end: at}
 	defer w.batch.Close()
 	if g.count > 0 {
 		g.sorted(w.add)
@@ -176,6 +178,7 @@ func (w *pageWriter) endPage() {
 	}
 	if len(w.table) == 0 {
 		w.table = binary.BigEndian.AppendUint64(w.table, w.start)
+		w.table = binary.BigEndian.AppendUint64(w.table, w.end.Height)
 		w.table = binary.BigEndian.AppendUint64(w.table, uint64(w.x.written)+uint64(w.page))
 	}
 	w.size, w.page = w.size+len(data), len(w.unwritten)
@@ -191,7 +194,7 @@ func (w *pageWriter) endPage() {
 
 func (w *pageWriter) endTable() {
 	if w.endPage(); len(w.table) > 0 {
-		_ = w.batch.Set(tableKey(w.group, w.last), w.table, nil)
+		_ = w.batch.Set(tableKey(w.group, w.end.Postings), w.table, nil)
 	}
 	w.table, w.size = w.table[:0], 0
 }

@@ -50,7 +50,7 @@ func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Sta
 	}
 	page := &protocol.Statement{Entries: []protocol.Line{}}
 	err = x.read(ctx, q.Height, func(r *reader) {
-		within := walk{account: q.Account, low: 1, high: r.now.Postings, backward: q.Newest}
+		within := walk{account: q.Account, low: 1, high: r.now.Postings, backward: q.Newest, since: q.Since}
 		if q.Newest && r.now.Height > top+nearBlocks {
 			within.high = r.lastAt(top)
 		}
@@ -102,9 +102,10 @@ func (r *reader) statement(w walk, visit func(number, height uint64, lines func(
 			number, h, r.lines = at.number(), r.head(at.number()), r.lines[:0]
 			whole = h.account == w.account || h.device == 0
 		}
-		if !whole && w.account < h.accounts && r.err == nil { // An account does not see what bounced before it was opened.
-			p, e := h.posting(), r.entry(b, &h, w.account)
-			r.lines = append(r.lines, p.SpendLine(h.seqOf(at), &e))
+		if !whole && !h.bounces(w.account) && r.err == nil { // An account does not see what bounced before it was opened.
+			e := r.entry(b, &h, w.account)
+			r.lines = append(r.lines, protocol.Line{})
+			h.describe(&r.lines[len(r.lines)-1], h.seqOf(at), &e)
 		}
 		return r.err == nil
 	}

@@ -52,7 +52,7 @@ func (x *Index) loadProgress() error {
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
-	x.progress, x.written, x.growing = at.Progress, at.Written, &generation{start: at.Progress.Postings}
+	x.progress, x.written, x.growing = at.Progress, at.Written, generationAfter(at.Progress)
 	x.added.Store(at.Progress.Height)
 	info, err := x.pages.Stat()
 	if err == nil && info.Size() < x.written {

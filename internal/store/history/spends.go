@@ -110,11 +110,7 @@ func (t *telling) tellSales(ctx context.Context, wants []want) {
 	for _, c := range slices.Backward(t.inMemory(t.q.Account)) {
 		var later []want
 		wants, later = upTo(wants, c.start)
-		for _, w := range later {
-			if b := c.find(t.q.Account, w.at()); b != nil {
-				t.tellBody(w, b)
-			}
-		}
+		c.find(t.q.Account, later, t.tellBody)
 	}
 	for len(wants) > 0 && ctx.Err() == nil {
 		table, ok := t.tableFrom(groupOf(t.q.Account), wants[0].at().number())
@@ -186,18 +182,18 @@ func (t *telling) tell(s *search, e *protocol.Entry) {
 	if len(t.q.ShortHashes) > 0 {
 		hash = e.ShortHash()
 	}
-	p := s.head.posting()
 	for _, i := range t.places[s.low:s.high] {
 		if len(t.q.ShortHashes) > 0 && t.q.ShortHashes[i] != hash {
 			continue
-		} else if t.views[i].Bounced = p.Bounces(e); t.views[i].Bounced {
+		} else if t.views[i].Bounced = s.head.bounces(e.To); t.views[i].Bounced {
 			continue
 		}
 		if len(t.told) == cap(t.told) {
 			t.told = make([]protocol.Line, 0, min(len(t.searches), 128))
 		}
-		t.told = append(t.told, p.SpendLine(s.Seq, e))
+		t.told = append(t.told, protocol.Line{})
 		t.views[i].Line = &t.told[len(t.told)-1]
+		s.head.describe(t.views[i].Line, s.Seq, e)
 	}
 }
 

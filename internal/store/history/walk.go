@@ -13,17 +13,19 @@ type walk struct {
 	account   protocol.AccountID
 	low, high uint64
 	backward  bool
+	since     uint64 // Going backward, it leaves out the generations that end at this height or below.
 	visit     func(position, body) (more bool)
 }
 
 // take follows a walk over the generations on disk and those in memory, and reports whether it came to the end.
 func (r *reader) take(w walk) bool {
 	chains, older := r.inMemory(w.account), w
-	older.high = min(w.high, chains[0].start)
+	oldest := chains[0]
+	older.high = min(w.high, oldest.start)
 	stops := func(c chain) bool { return !c.take(w) }
 	if w.backward {
 		slices.Reverse(chains)
-		return !slices.ContainsFunc(chains, stops) && r.takeBackward(older)
+		return !slices.ContainsFunc(chains, stops) && (oldest.above <= w.since || r.takeBackward(older))
 	}
 	return r.takeForward(older) && !slices.ContainsFunc(chains, stops)
 }
@@ -42,7 +44,7 @@ func (r *reader) takeForward(w walk) bool {
 }
 
 func (r *reader) takeBackward(w walk) bool {
-	if t, ok := r.tableFrom(groupOf(w.account), w.high); ok && !r.takeTable(w, &t) {
+	if t, ok := r.tableFrom(groupOf(w.account), w.high); ok && t.height > w.since && !r.takeTable(w, &t) {
 		return false
 	}
 	above := tableKey(groupOf(w.account), w.high)
@@ -50,7 +52,9 @@ func (r *reader) takeBackward(w walk) bool {
 		key, value, ok := r.move(above[:pairPrefix], step)
 		if !ok {
 			return true
-		} else if !r.takeTable(w, new(readTable(key, value))) {
+		} else if t := readTable(key, value); t.height <= w.since {
+			return true
+		} else if !r.takeTable(w, &t) {
 			return false
 		}
 	}

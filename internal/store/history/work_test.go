@@ -85,6 +85,19 @@ func TestAnUpdateReadsAFewSmallPiecesThoughTheBurstIsFarLargerThanMemory(t *test
 	})
 	require.Less(t, reads, lines*len(x.receipts)/15)
 	require.Less(t, bytes, 200*lines*len(x.receipts))
+
+	require.NoError(t, x.Add(&protocol.Block{Height: x.top + 1}, nil))
+	noNews := func() {
+		page, err := x.Statement(t.Context(), &protocol.Query{Height: x.top + 1, Account: vendor, Newest: true, Since: x.top})
+		require.NoError(t, err)
+		require.Empty(t, page.Entries)
+	}
+	pages := new(meter)
+	x.pages = meteredFile{x.pages, pages}
+	noNews()
+	require.NoError(t, x.Flush()) // so that only the tables can tell
+	noNews()
+	require.Zero(t, pages.reads.Load(), "pages read to learn that there is no news")
 }
 
 // A liar can ask about thousands of one account's spends, in any order, at no cost to itself.
