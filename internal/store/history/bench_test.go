@@ -3,11 +3,9 @@ package history
 import (
 	"flag"
 	"log/slog"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"syscall"
@@ -169,30 +167,6 @@ func newBurst(t testing.TB, fsys disk.FS, dir string, spends, generation int, as
 	}
 	require.NoError(t, b.Flush())
 	return b
-}
-
-// BenchmarkUpdate measures the index's part of a payee's update in workloads/reconnect.json: about 500 receipts from different payers, and 200 lines of news.
-func BenchmarkUpdate(b *testing.B) {
-	x := newBurst(b, disk.OS, b.TempDir(), *benchSpends, *benchGeneration, func(to protocol.AccountID) bool { return to%4 == 0 })
-	payees := slices.Collect(maps.Keys(x.receipts))
-	runtime.GC()
-	for name, read := range map[string]func(*protocol.Query) error{
-		"receipts": func(q *protocol.Query) error { return x.Tell(b.Context(), q, confirmed(q.Spends)) },
-		"news": func(q *protocol.Query) error {
-			_, err := x.Statement(b.Context(), q)
-			return err
-		},
-	} {
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			start := cpuTime(b)
-			for i := 0; b.Loop(); i++ {
-				payee := payees[i%len(payees)]
-				require.NoError(b, read(&protocol.Query{Height: x.top, Account: payee, Spends: x.receipts[payee], Newest: true, Limit: 200}))
-			}
-			b.ReportMetric(float64((cpuTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
-		})
-	}
 }
 
 // firstPageMillis times a full first page, oldest first and newest first, and reports the slower.
