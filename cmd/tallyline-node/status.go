@@ -67,8 +67,8 @@ func statusCommand() *cobra.Command {
 		Long: `Ask every node how it is, and say how many more could stop before syncs do.
 
 Heights are proved by certificates; the rest is each node's own word, unless more than
-f others contradict it. A node is ready only if it votes and blocks are being
-certified. The exit status is 1 if fewer than a quorum are ready, unless the rest of a
+f others contradict it. A node is ready only if it votes and its trial commands are
+confirmed. The exit status is 1 if fewer than a quorum are ready, unless the rest of a
 quorum vote and lack only links that syncs can do without.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {

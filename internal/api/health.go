@@ -14,9 +14,9 @@ const (
 	// CatchingUp: it does not vote yet, and so counts as one of the f faults. Towards
 	// the end of this, it answers clients.
 	CatchingUp State = "catching_up"
-	// Ready: it answers clients, it has voted lately, and certificates are coming.
+	// Ready: it answers clients, it has voted lately, and its trial commands are being confirmed.
 	Ready State = "ready"
-	// NoQuorum: it reaches too few nodes, or no certificate has come for well over a heartbeat.
+	// NoQuorum: it reaches too few nodes, its trials are not confirmed in time, or no certificate has come for well over a heartbeat.
 	NoQuorum State = "no_quorum"
 	// Retired: a handover left it out of the committee. It only passes on
 	// handovers, so that devices find their way to the new committee.
@@ -44,6 +44,8 @@ type Health struct {
 	Peers int `json:"peers"`
 	// Voting says that the node has signed a vote on one of the latest blocks.
 	Voting bool `json:"voting"`
+	// Unconfirmed says that it votes and reaches a quorum, and yet its last trial command was not confirmed in time.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
 	// Intact says that the archive has every block that this node has signed for. A recovery needs 2f+1 intact archives.
 	Intact bool `json:"intact"`
 	// Indexing says that it is building its index again. It may be Ready, but tells nobody of past payments, so it counts as one of the f faults.

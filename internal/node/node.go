@@ -176,7 +176,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 	n.rejoiner.Contradicted = func(outcome protocol.Outcome) bool { _, conflict := n.recovery.Compare(outcome); return conflict }
 	n.queries = &query.Service{
 		Ledger: n.Roster().Ledger, Home: folder, Mesh: mesh, Replica: n.replica, Gate: gate, Cosigners: query.NewCosigners(), Metrics: counts,
-		Burden: parts.Burden, Serving: n.pipeline.Serving,
+		Burden: parts.Burden, Serving: n.pipeline.Reading,
 	}
 	web, err := webcert.Open(folder.Config.WebCertificate, folder.ACMEDir(), log)
 	if err != nil {

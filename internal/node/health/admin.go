@@ -59,9 +59,9 @@ func (m *Monitor) addGauges() {
 		m.Replica.Look(func(l *ledger.Ledger) { limit, free = l.Reserve() })
 		return limit, free
 	}
-	gauge("ready", "1 if the node answers clients and votes, and certificates are coming.", func() float64 { return oneIf(m.Health().State == api.Ready) })
+	gauge("ready", "1 if the node answers clients and votes, and its trial commands are confirmed.", func() float64 { return oneIf(m.Health().State == api.Ready) })
 	gauge("voting", "1 if the node votes in consensus.", func() float64 { return oneIf(m.Health().Voting) })
-	gauge("quorum_lost", "1 if the node reaches no quorum, or certificates have stopped.", func() float64 {
+	gauge("quorum_lost", "1 if the node reaches no quorum, or nothing is confirmed in time.", func() float64 {
 		state := m.Health().State
 		return oneIf(state == api.NoQuorum || state == api.Recovering || state == api.RolledBack)
 	})

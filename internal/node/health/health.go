@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,7 @@ type Monitor struct {
 	Started  time.Time
 	Build    string
 
+	trials   trials
 	stalled  atomic.Bool // no certificate has come for too long
 	uncalled atomic.Bool // it has voted for too long without its peers' links, which a start or a handover makes anew
 }
@@ -84,12 +86,13 @@ func (m *Monitor) Health() api.Health {
 		health.Waiting, health.Peers, health.Voting = session.Backlog(), status.Peers, status.Voting
 		health.Silent = m.Members.PeersWho(func(id peer.ID) bool { return slices.Contains(status.Silent, id) })
 		health.ClockSkew = protocol.PeriodOf(status.Skew)
-		if session.HasVoted() && session.QuorumInReach() == nil {
-			if m.isCalledByQuorum() {
-				health.State = api.Ready
-			} else if m.uncalled.Load() {
-				health.State = api.NoQuorum
-			}
+	}
+	if m.workingSession() != nil {
+		confirming, failing := m.trials.verdict(time.Now())
+		if health.Unconfirmed = failing; confirming && m.isCalledByQuorum() {
+			health.State = api.Ready
+		} else if failing || m.uncalled.Load() {
+			health.State = api.NoQuorum
 		}
 	}
 	if m.Recovery.Underway() {
@@ -100,6 +103,15 @@ func (m *Monitor) Health() api.Health {
 		health.State = api.NoQuorum
 	}
 	return health
+}
+
+// workingSession returns the node's session if it answers clients, votes and reaches a quorum, or else nil.
+func (m *Monitor) workingSession() *pipeline.Session {
+	session, err := m.Pipeline.Reading()
+	if err != nil || !session.HasVoted() || session.QuorumInReach() != nil {
+		return nil
+	}
+	return session
 }
 
 // isCalledByQuorum reports whether enough peers can send this node their signatures. Without them it can vote, but not answer.
@@ -115,8 +127,11 @@ func (m *Monitor) lacksQuorum(unreachable int) bool {
 	return m.stalled.Load() || len(committee.Nodes)-unreachable < committee.Quorum() && time.Since(m.Started) > linkPatience
 }
 
-// Run notices when certificates stop coming, and logs what changes in the node's health. It sends nothing.
+// Run sends the trials, notices when certificates stop coming, and logs what changes in the node's health.
 func (m *Monitor) Run(ctx context.Context) error {
+	var trying sync.WaitGroup
+	defer trying.Wait()
+	trying.Go(func() { m.sendTrials(ctx) })
 	log := newHealthLog(m.Log)
 	var certified uint64
 	var progressed time.Time // zero until the node first takes part, since it may have an archive to replay

@@ -98,6 +98,7 @@ func (s *Session) run(ctx context.Context) error {
 	group.Go(func() error { return s.voter.Run(ctx, toSign, s.confirmed) })
 	group.Go(func() error { return s.listen(ctx) })
 	group.Go(func() error { return s.watch(ctx) })
+	group.Go(func() error { return s.callForNewBlocks(ctx) })
 	group.Go(func() error { return s.markIntact(ctx) })
 	group.Go(func() error { return s.noteVoting(ctx) })
 	return group.Wait()
