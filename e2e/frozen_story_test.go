@@ -411,7 +411,8 @@ func (h *history) cooperative() {
 	d := leaver.phones[0]
 	h.order(p.OK, p.Action{Kind: p.SetLimits, Limits: []p.NewLimit{{Account: leaver.id, Limit: 90_00}, {Account: seller.id, Limit: 5_00}}})
 	d.sync(p.OK, 89_00)
-	h.order(p.OK, p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 2_00, Share: 150}, AtOnce: true})
+	h.order(p.OK, p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 2_00, Share: 150}})
+	h.order(p.OK, p.Action{Kind: p.ChargeDues, Amount: 2_00})
 	twin := d.backup()
 	d.pay(seller.id, 1_01, 20)
 	d.Add(p.Entry{To: seller.id, Amount: 5_00, Refund: p.SpendID{Device: 1, Seq: 1}})

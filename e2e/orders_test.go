@@ -22,8 +22,8 @@ import (
 func TestLong_CorrectingTheDuesDoesNotChargeTheMistake(t *testing.T) {
 	w := newFrontedWorld(t)
 	w.open("shop", "1000")
-	kept := w.timesOut(noQuorum, "levy set %s --monthly 500 --now", adaAndBen)
-	w.do("levy set %s --monthly 5.00 --now", adaAndBen)
+	kept := w.timesOut(noQuorum, "levy charge %s 500", adaAndBen)
+	w.do("levy charge %s 5.00", adaAndBen)
 	w.deliver(kept) // nor may a liar
 	w.equal("the balance, less any dues that are owed", w.net("shop"), "-5.00")
 }
@@ -94,7 +94,7 @@ func TestLong_ALowerThresholdDoesNotReviveADeclinedProposal(t *testing.T) {
 	w.fund()
 	shop := w.open("shop", "1000")
 	kept := w.during(noTrouble, func() { w.do("cooperative pay %s %s 400 --ref declined --propose", onlyAda, shop) })
-	w.do("levy set %s --monthly 50 --now --propose", onlyAda)
+	w.do("levy charge %s 50 --propose", onlyAda)
 	w.do("steward change %s --threshold 1 --timeout 100s", benAndCy)
 
 	w.do("levy set %s --monthly 0 --propose", onlyBen) // No liar is needed for this one.
@@ -177,8 +177,8 @@ func TestLong_APayOutThatIsRunAgainIsPaidOnce(t *testing.T) {
 func TestLong_TwoProposalsOfTheSameDuesChargeOneMonth(t *testing.T) {
 	w := newFrontedWorld(t)
 	w.open("shop", "100")
-	adas := w.do("levy set %s --monthly 5 --now --propose", onlyAda).Proposal
-	bens := w.try("levy set %s --monthly 5 --now --propose", onlyBen).Proposal
+	adas := w.do("levy charge %s 5 --propose", onlyAda).Proposal
+	bens := w.try("levy charge %s 5 --propose", onlyBen).Proposal
 	w.do("order approve %s %s", onlyBen, adas)
 	if bens != "" {
 		w.try("order approve %s %s", onlyAda, bens)
@@ -293,7 +293,7 @@ func TestAWriteOffNeedsAReferenceOfItsOwn(t *testing.T) {
 	const both = asAda + " --key ben.key"
 	w.do("account open %s --name farm --limit 100 --recovery farm.key", both)
 	leaver := w.do("account open %s --name leaver --limit 100 --recovery leaver.key", both).Account
-	w.do("levy set %s --monthly 100 --now", both)
+	w.do("levy charge %s 100", both)
 	w.do("account close %s %s", both, leaver)
 	writeOff := "account write-off " + both + " " + leaver
 	w.refused("no_reference", "%s 30", writeOff)

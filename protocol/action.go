@@ -38,6 +38,7 @@ const (
 	Recover          ActionKind = "recover"
 	SetLimits        ActionKind = "set_limits"
 	SetLevy          ActionKind = "set_levy"
+	ChargeDues       ActionKind = "charge_dues"
 	CloseAccount     ActionKind = "close_account"
 	WriteOff         ActionKind = "write_off"
 	PayOut           ActionKind = "pay_out" // from Reserve, or from a closed account
@@ -164,6 +165,8 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: SetLevy, fields: []field{levyField, refField}, says: sayLevy,
 }, {
+	Kind: ChargeDues, Since: 2, fields: []field{chargeField, refField}, says: sayCharge,
+}, {
 	Kind: CloseAccount, fields: []field{accountField}, Button: "Close the account",
 	says: func(a *Action) Sentence {
 		return Sentence{"close ", a.Account, ", which ends its credit limit, its refills and its monthly dues"}
@@ -220,7 +223,7 @@ type Action struct {
 
 	Limits []NewLimit `json:"limits,omitzero"`
 	Levy   Levy       `json:"levy,omitzero"`
-	// AtOnce charges one month's dues now, besides those on the first of each month.
+	// AtOnce charges one month's dues now, besides those on the first of each month. Only version 1 of the rules allows it.
 	AtOnce bool      `json:"at_once,omitzero"`
 	To     AccountID `json:"to,omitzero"`
 	Ref    string    `json:"ref,omitzero"`
@@ -245,6 +248,8 @@ func (a Action) Identity() (name, terms ShortHash, once bool) {
 		named.Account, once = a.Account, a.Ref != ""
 	case SetLevy:
 		once = a.Ref != "" && a.AtOnce && a.Levy.Monthly > 0
+	case ChargeDues:
+		named.Kind, once = SetLevy, a.Ref != "" // A reference that was used under version 1 stays used.
 	case MakeGood:
 		a.Displaced = false
 		named, once = a, true

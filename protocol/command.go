@@ -241,6 +241,9 @@ func (vr Verifier) verifyOrder(o *Order) (id Hash, err error) {
 	if spec, _ := o.Action.Kind.Spec(); spec.Since > vr.Rules {
 		return id, errLaterRules
 	}
+	if o.Action.AtOnce && vr.Rules >= 2 { // Nothing could tell whether a repeat of it was meant to decide the rates again.
+		return id, Errorf(NotAllowed, "one order no longer both sets the dues and charges a month; set the rates alone, and charge with `tallyline levy charge`")
+	}
 	message := o.message(vr.Ledger)
 	if !vr.archived {
 		err = o.verify(vr.Ledger, message)

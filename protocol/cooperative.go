@@ -81,6 +81,11 @@ func levyField(a *Action, c *codec.Codec) {
 	c.Flag(&a.AtOnce)
 }
 
+func chargeField(a *Action, c *codec.Codec) {
+	walkAmount(c, &a.Amount)
+	refuseUnless(c, 0 < a.Amount && a.Amount <= MaxMonthly, BadAmount, "a charge of dues is from 0.01 to 1000000.00")
+}
+
 func limitsField(a *Action, c *codec.Codec) {
 	codec.List(c, &a.Limits, MaxNewLimits, func(l *NewLimit, c *codec.Codec) {
 		codec.Number(c, &l.Account)
@@ -137,6 +142,10 @@ func sayLevy(a *Action) Sentence {
 		s = append(s, ", and charge one month now, which comes to nothing")
 	}
 	return append(s, sayRef(a)...)
+}
+
+func sayCharge(a *Action) Sentence {
+	return append(Sentence{"charge every member ", a.Amount, " of dues now, on top of any already charged"}, sayRef(a)...)
 }
 
 func sayRef(a *Action) Sentence {

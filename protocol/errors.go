@@ -126,7 +126,7 @@ var verdicts = []struct {
 	{Superseded, "since this order was drafted, another has decided the same thing, the stewards have changed, blocks have been lost or a number in it has been given out, so it will never take effect; if you still want it, check whose its numbers are now, and give it afresh"},
 	{Repeated, ""},
 	{NameUsed, "something else has been done under that reference, or with that recovery key, so this was not; " +
-		"a new one would pay, charge or open once more; to correct only the rates of dues, set them without charging a month"},
+		"a new one would pay, charge or open once more"},
 	{Malformed, "that is malformed: it cannot be read, or it names a block that there has not been"},
 	{KeyContested, "the stewards have lately tried to replace this account's recovery key, so for up to 30 days only they can; ask them"},
 }

@@ -18,10 +18,13 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 	d.Press("Dues and funds")
 	d.Type("Monthly amount", "12")
 	d.Type("Percent of sales", "1.5")
-	d.Tick("Also charge one month now")
 	d.Inspect("console-cooperative")
 	d.Press("Review the dues")
-	d.carryOut("Set every member's dues to 12.00 a month and 1.5% of sales, and charge one month now")
+	d.carryOut("Set every member's dues to 12.00 a month and 1.5% of sales")
+	d.Press("Dues and funds")
+	d.Type("Amount from each member", "12")
+	d.Press("Review the charge")
+	d.carryOut("Charge every member 12.00 of dues now")
 	c.OpenAccount("Cy Reed", 0) // the next block collects the dues
 
 	d.Press("Dues and funds")
@@ -86,16 +89,14 @@ func TestLong_AFormFilledInAgainAfterNoAnswerLeadsToTheSameOrder(t *testing.T) {
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 	review := func() (address string) {
 		d.Press("Dues and funds")
-		d.Type("Monthly amount", "12")
-		d.Type("Percent of sales", "0")
-		d.Tick("Also charge one month now")
-		d.Press("Review the dues")
-		d.See("charge one month now as well")
+		d.Type("Amount from each member", "12")
+		d.Press("Review the charge")
+		d.See("of dues now")
 		return d.Eval(`() => location.hash`)
 	}
 	first := review()
 	d.computer.Network.Tamper(func(_ *http.Request, sent, body []byte) []byte {
-		if order := submitted(c, sent).Order; order != nil && order.Action.Kind == protocol.SetLevy {
+		if order := submitted(c, sent).Order; order != nil && order.Action.Kind == protocol.ChargeDues {
 			return nil
 		}
 		return body
@@ -137,10 +138,9 @@ func TestLong_AnAccountThatGotNoAnswerIsOpenedOnceHoweverOftenTheFormIsFilledIn(
 func (d *workstation) reviewAMonthNow(monthly string) (address string) {
 	d.t.Helper()
 	d.Press("Dues and funds")
-	d.Type("Monthly amount", monthly)
-	d.Tick("Also charge one month now")
-	d.Press("Review the dues")
-	d.See("charge one month now as well")
+	d.Type("Amount from each member", monthly)
+	d.Press("Review the charge")
+	d.See("of dues now")
 	return d.Eval(`() => location.hash`)
 }
 

@@ -17,7 +17,7 @@ func TestLong_AnOrderThatIsLeftOnTheScreenDoesNotPayWhatWasPaidMeanwhile(t *test
 	c := browsertest.Up(t, "--no-demo")
 	mill := c.OpenAccount("Mill", 400_00).Account
 	c.OpenAccount("Farm", 400_00)
-	c.Order(protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 100_00}, AtOnce: true})
+	c.Order(protocol.Action{Kind: protocol.ChargeDues, Amount: 100_00})
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.Press("Dues and funds")
 	d.Type("Payee's account number", mill.String())

@@ -136,9 +136,7 @@ func (p proposalSummary) Text(w io.Writer) {
 	case steward.Ready:
 		fmt.Fprintln(w, "Enough have signed, but it has not gone through: run `tallyline order approve` to try again.")
 	case steward.Done:
-		if p.Repeated && p.orders[0].Action.Kind == protocol.SetLevy {
-			fmt.Fprintln(w, duesRepeated)
-		} else if p.Repeated {
+		if p.Repeated {
 			fmt.Fprintln(w, "That had been done before, and was not done a second time.")
 		}
 	case steward.Refused:

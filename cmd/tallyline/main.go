@@ -27,7 +27,7 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 		cli.Group("device", "Add, cap and retire devices, choose the main one, and report them lost",
 			addCommand(), newCommand(), joinCommand(), mainCommand(), signalCommand(), retireCommand()))
 	section(root, "For stewards:", overviewCommand(), reportCommand(),
-		cli.Group("levy", "Set the members' dues", setLevyCommand()),
+		cli.Group("levy", "Set and charge the members' dues", setLevyCommand(), chargeDuesCommand()),
 		cli.Group("cooperative", "Pay from the cooperative's account", payOutCommand(), makeGoodCommand()),
 		cli.Group("reserve", "Fund the reserve, which advances what lost devices hold"),
 		proofCommand(), exportCommand(), verifyCommand(),

@@ -180,7 +180,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 // named is order for an action that moves money, and so happens once under its reference.
 func (s *session) named(action protocol.Action) (cli.Result, error) {
 	patience := s.orderPatience()
-	if strings.TrimSpace(action.Ref) == "" && action.AtOnce { // The month names it, so wait as long as for a read.
+	if strings.TrimSpace(action.Ref) == "" && action.Kind == protocol.ChargeDues { // The month names it, so wait as long as for a read.
 		patience = max(patience, steward.TimePatience)
 	}
 	now, err := s.now(patience)
@@ -277,16 +277,7 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 	return d
 }
 
-// duesRepeated does not give the order's rates, since a later order may have changed them.
-const duesRepeated = "That had been done before, so this order charged nothing and changed no rate. " +
-	"It may have voided an earlier order for the dues that was still waiting: if you want that one, give it again. `tallyline overview` shows the dues in force, " +
-	"and `levy set` without --now changes them."
-
 func (d done) Text(w io.Writer) {
-	if d.Repeated && d.Action == protocol.SetLevy {
-		fmt.Fprintln(w, duesRepeated, "A further charge needs a --ref of its own.")
-		return
-	}
 	fmt.Fprintln(w, strings.Join(append([]string{d.text}, d.Warnings...), "\n"))
 	if d.Repeated {
 		fmt.Fprintln(w, "That had been done before, and was not done a second time. A further payment or charge needs a --ref of its own, and a further secret --again.")

@@ -72,6 +72,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.Recover:          {theLedger, (*Ledger).changeCommittee},
 	protocol.SetLimits:        {theLedger, (*Ledger).setLimits},
 	protocol.SetLevy:          {theLedger, always((*Ledger).setLevy)},
+	protocol.ChargeDues:       {theLedger, always((*Ledger).chargeDues)},
 	protocol.CloseAccount:     {aMember, always((*Ledger).closeAccount)},
 	protocol.WriteOff:         {aMember, (*Ledger).writeOff},
 	protocol.PayOut:           {anyAccount, (*Ledger).payOut},

@@ -81,6 +81,11 @@ func (l *Ledger) setLevy(a allowedAction) {
 	l.levy.round = 1
 }
 
+func (l *Ledger) chargeDues(a allowedAction) {
+	l.levy.charged += a.Amount
+	l.levy.round = 1
+}
+
 // chargeMonths charges the month that begins after the last block's time, up to the next one's. Blocks come every
 // half minute, so if several begin, that is more likely a wrong clock than an outage, and no order could undo their dues.
 func (t *totals) chargeMonths(to protocol.Time) {

@@ -16,6 +16,7 @@ import (
 // A liar may put any recall into a block at any time. Each that a sender would believe must say what the sender's own
 // copy gets, and whenever that copy changes nothing, an honest node must have a recall for it.
 func TestARecallGetsTheAnswerThatItsOrderWould(t *testing.T) {
+	underVersion1(t) // whose dues are the hardest order to recall
 	w := newWorld(t)
 	ada := w.open(1000, 5)
 	expires := w.now.Add(2 * fixture.Lifetime)
@@ -153,6 +154,7 @@ func TestNewStewardsDoNotTakeAMembersReplacementOfAKeyForTheirOwn(t *testing.T) 
 // Orders are signed by all kinds of key, in any order, while the stewards change, losses are accepted and the ledger forgets.
 // After every step a liar has each recall answered, and keeps the answers, and each copy's own, for any sender who will believe them.
 func TestNoRecallThatALiarHasKeptMisleadsASender(t *testing.T) {
+	underVersion1(t) // whose dues are the hardest order to recall
 	met := map[p.Code]bool{}
 	for seed := range uint64(32) {
 		recallHistory(t, seed, met)

@@ -53,7 +53,8 @@ func TestEachReportListsItsAccountsAndNoOthers(t *testing.T) {
 	w.wait(2 * wholeDay)
 	require.Equal(t, amounts{ada.id: 1200, near.id: 100}, w.listed(p.Dormant))
 
-	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 7}, AtOnce: true})
+	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 7}})
+	w.order(p.Action{Kind: p.ChargeDues, Amount: 7})
 	equal(t, w.listed(p.InArrears)[broke.id], 7)
 	require.NotContains(t, w.listed(p.InArrears), shop.id, "it can pay, and has only not been asked yet")
 	equal(t, codeOf(w.Report(&p.Query{Height: w.Height(), Report: "rich"})), p.Malformed)

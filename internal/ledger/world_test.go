@@ -23,6 +23,13 @@ type world struct {
 	last    *ledger.Applied
 }
 
+// underVersion1 founds the test's worlds under the first rules. The test must not be parallel.
+func underVersion1(t *testing.T) {
+	newest := coop
+	coop = fixture.NewUnder(1, "version 1", 4)
+	t.Cleanup(func() { coop = newest })
+}
+
 func newWorld(t testing.TB) *world {
 	return &world{TB: t, Ledger: ledger.New(coop.Charter), replica: ledger.New(coop.Charter), now: fixture.Founded}
 }

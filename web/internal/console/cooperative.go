@@ -13,7 +13,6 @@ import (
 type MoneyWish struct {
 	Monthly string `json:"monthly"`
 	Percent string `json:"percent"`
-	AtOnce  string `json:"atOnce"` // a box, which is ticked unless this is empty
 	To      string `json:"to"`
 	Ref     string `json:"ref"`
 	Spend   string `json:"spend"`
@@ -22,7 +21,6 @@ type MoneyWish struct {
 func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 	switch a.Kind {
 	case protocol.SetLevy:
-		a.AtOnce = wish.AtOnce != ""
 		a.Levy, err = protocol.ParseLevy(wish.Monthly, wish.Percent)
 	case protocol.WriteOff:
 		a.Ref = strings.TrimSpace(wish.Ref)

@@ -133,7 +133,7 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 	if wish.Kind == protocol.Invite {
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
 	}
-	if wish.Kind == protocol.OpenAccounts || action.AtOnce || wish.Amendment != nil {
+	if wish.Kind == protocol.OpenAccounts || wish.Kind == protocol.ChargeDues || wish.Amendment != nil {
 		if ref, found, err := s.unanswered(ctx, p); found || err != nil {
 			return ref, err
 		}

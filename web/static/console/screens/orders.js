@@ -89,7 +89,7 @@ async function body(id, signal) {
     namesakes && notice("warn", words.namesakes(namesakes.length, namesakes.slice(0, 5).map(({ name, account }) => `${name} (${account})`).join("; "))),
     paper.state === "doubted" ? notice("bad", words.doubted) : paper.lost && paper.state !== "done" && !session.clerk && notice("bad", words.lost),
     paper.numbersAsOf > 0 && (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && notice("warn", words.numbersAsOf(moment(paper.numbersAsOf))),
-    paper.doneBefore && notice("warn", paper.actions[0].kind === "set_levy" ? words.duesRepeated : words.doneBefore),
+    paper.doneBefore && notice("warn", words.doneBefore),
     paper.repeated && notice("info", words.repeated),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
     (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper, namesakes)],
