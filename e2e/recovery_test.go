@@ -207,7 +207,7 @@ func (w *world) payMoreOftenThanItRemembers(dir, payee string) {
 	}
 }
 
-// Ada joins after a loss is accepted, and the stewards draft two orders for her, one with no network. All the nodes then
+// Ada joins after a loss is accepted, and the stewards draft an order for her, and another with no network. All the nodes then
 // go back to before that recovery and make another, after which Bo gets her number.
 func TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember(t *testing.T) {
 	w := foundedWorld(t)
@@ -225,7 +225,7 @@ func TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember(t *testing.T) {
 	ada := recoverAndOpen("first.json", "Ada")
 	w.do("account limit STEWARD --draft online.json --account %s 500", ada)
 	w.Kill()
-	w.says(w.text("account limit STEWARD --draft offline.json --account %s 600", ada), "did not answer", "whose id begins")
+	w.says(w.text("reserve fund STEWARD --draft offline.json 600"), "did not answer", "whose id begins")
 	if text := w.text("order show CHARTER offline.json"); strings.Contains(text, "by another id") {
 		t.Errorf("a draft of this history is disowned: %s", text)
 	}

@@ -29,7 +29,7 @@ type Order struct {
 	Nonce ShortHash `json:"nonce"`
 	// Seen is the newest block that the drafter knew of. The order is void once a later block has decided the same thing.
 	Seen Point `json:"seen"`
-	// Offline says that it was drafted with no network, DraftLife before it expires. It may then name accounts and devices that are newer than Seen.
+	// Offline says that it was drafted with no network, DraftLife before it expires. Under version 1 of the rules, it may then name accounts and devices that are newer than Seen.
 	Offline    bool          `json:"offline,omitzero"`
 	Expires    Time          `json:"expires"`
 	Action     Action        `json:"action"`

@@ -133,6 +133,9 @@ func (s *session) draft(actions ...protocol.Action) (orders steward.Orders, err 
 	now, err := s.now(s.orderPatience())
 	if err != nil {
 		return nil, err
+	} else if s.Newest().Height == 0 && slices.ContainsFunc(actions, protocol.Action.HasNumber) {
+		return nil, cli.Errorf(protocol.Unavailable, "the committee did not answer, and only it knows whose a number is; "+
+			"draft this where there is a network, which needs no key, and then sign the file here")
 	} else if s.Newest().Height == 0 {
 		fmt.Fprintln(os.Stderr, "The committee did not answer, so the order is dated by this machine's clock. It will be refused as superseded "+
 			"if the same thing has been decided since the last handover that this machine knows of. If you can, draft it where there is a network.")

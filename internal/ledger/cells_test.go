@@ -370,7 +370,7 @@ func TestTheVerdictOnAPostdatedProposalCrossesTheWire(t *testing.T) {
 }
 
 func acceptLoss() []byte {
-	return coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: []int{0, 1, 2}}, 0)
+	return coop.Order(p.Action{Kind: p.Recover, Committee: nextCommittee(), Archives: []int{0, 1, 2}}, 0)
 }
 
 // The lost blocks had a handover, so the order names the very epoch that the accepted loss begins. A recovery's block has
@@ -438,10 +438,11 @@ func orderFromALostEpoch(t *testing.T, firstStep p.Period, lostHandover, recover
 
 // The lost handover was itself a recovery, so it had the height and the time of the one that takes its place.
 func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) {
+	underVersion1(t) // which lets a draft with no network name a newcomer
 	recovered := func(archives []int, outage p.Period) (w *world, handover p.Point, newcomer *household) {
 		w = newWorld(t)
 		w.open(1000, 0)
-		equal(t, w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: archives}, 0)).Code, p.OK)
+		equal(t, w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: nextCommittee(), Archives: archives}, 0)).Code, p.OK)
 		handover = w.Point()
 		w.now = w.now.Add(outage)
 		w.apply()
@@ -461,10 +462,12 @@ func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) 
 }
 
 func TestTwoRecoveriesFromOneBlockDifferThoughTheyAskTheSame(t *testing.T) {
+	underVersion1(t) // which lets a draft with no network name a newcomer
 	draftFromALostRecovery(t, acceptLoss(), acceptLoss(), p.MaxOrderLife) // which hides its date, so that only the epoch's id tells
 }
 
 func TestADraftFromALostRecoveryIsVoidIfThatVeryRecoveryIsMadeAgain(t *testing.T) {
+	underVersion1(t) // which lets a draft with no network name a newcomer
 	again := acceptLoss()
 	draftFromALostRecovery(t, again, again, p.DraftLife)
 }
@@ -529,6 +532,7 @@ func TestALostDirectOrderIsVoidForAnAccountThatWasOpenedJustBeforeTheLedgerResum
 }
 
 func TestOrdersOfEveryLifeCanBeGivenAfterALossAtOnceAndWeeksLater(t *testing.T) {
+	underVersion1(t) // which lets a draft with no network name a newcomer
 	w := newWorld(t)
 	ada := w.open(1000, 0)
 	equal(t, w.apply(acceptLoss()).Code, p.OK)

@@ -30,6 +30,13 @@ func underVersion1(t *testing.T) {
 	t.Cleanup(func() { coop = newest })
 }
 
+// nextCommittee is that of epoch 1, with the founding rules.
+func nextCommittee() *p.Committee {
+	next := fixture.Committee(1, 4)
+	next.Rules = coop.Charter.Rules
+	return next
+}
+
 func newWorld(t testing.TB) *world {
 	return &world{TB: t, Ledger: ledger.New(coop.Charter), replica: ledger.New(coop.Charter), now: fixture.Founded}
 }
