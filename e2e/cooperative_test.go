@@ -35,6 +35,9 @@ func TestDuesPayForALeaversDebtAndForACheatedPayee(t *testing.T) {
 	w.says(w.text("cooperative make-good STEWARD %s 3.00 %s --json", victim, spend), `"repeated":true`)
 	w.refused("not_owed", "cooperative make-good STEWARD %s 2.00 %s", victim, spend)
 
+	w.refused("not_owed", "cooperative make-good STEWARD --from %s %s 3.00 %s", ada, victim, spend)
+	w.refused("unknown_device", "cooperative make-good STEWARD --from %s %s 3.00 %s", shop, victim, spend)
+
 	w.refused("not_closed", "account write-off STEWARD %s 1.00 --ref debt", ada)
 	w.do("account close STEWARD %s", ada)
 	w.says(w.text("balance CHARTER --recovery ada.key"), "closed the account")

@@ -456,6 +456,7 @@ func (h *history) cooperative() {
 	h.order(p.AlreadyConfirmed, makeGood)
 	makeGood.Displaced = true
 	h.order(p.OK, makeGood)
+	h.order(p.UnknownDevice, p.Action{Kind: p.ChargePayer, Account: seller.id, To: owing.id, Amount: 1, Spend: makeGood.Spend})
 
 	// The seller leaves with money, and comes back owing nothing for the month between.
 	payOut := p.Action{Kind: p.PayOut, Account: seller.id, To: leaver.id, Amount: 1_00}

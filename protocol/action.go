@@ -43,6 +43,7 @@ const (
 	WriteOff         ActionKind = "write_off"
 	PayOut           ActionKind = "pay_out" // from Reserve, or from a closed account
 	MakeGood         ActionKind = "make_good"
+	ChargePayer      ActionKind = "charge_payer" // MakeGood, from the account of the device that paid
 )
 
 // An ActionSpec describes one kind of action: its fields, who may order it, and its wording.
@@ -180,6 +181,8 @@ var ActionSpecs = []ActionSpec{{
 	Kind: PayOut, fields: []field{accountField, paymentField, refField}, says: sayPayOut,
 }, {
 	Kind: MakeGood, fields: []field{paymentField, spendField}, says: sayMakeGood,
+}, {
+	Kind: ChargePayer, Since: 2, fields: []field{accountField, paymentField, spendField}, says: sayMakeGood,
 }}
 
 // Spec returns the kind's row of ActionSpecs, if it has one.
@@ -190,6 +193,9 @@ func (k ActionKind) Spec() (spec ActionSpec, known bool) {
 	}
 	return ActionSpecs[i], true
 }
+
+// MakesGood reports whether it pays a payee for a spend that was not paid.
+func (k ActionKind) MakesGood() bool { return k == MakeGood || k == ChargePayer }
 
 // An Action is what an order asks for.
 type Action struct {
@@ -250,7 +256,7 @@ func (a Action) Identity() (name, terms ShortHash, once bool) {
 		once = a.Ref != "" && a.AtOnce && a.Levy.Monthly > 0
 	case ChargeDues:
 		named.Kind, once = SetLevy, a.Ref != "" // A reference that was used under version 1 stays used.
-	case MakeGood:
+	case MakeGood, ChargePayer:
 		a.Displaced = false
 		named, once = a, true
 	case OpenAccounts:

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -179,6 +180,9 @@ func sayPayOut(a *Action) Sentence {
 
 func sayMakeGood(a *Action) Sentence {
 	s := Sentence{"pay ", a.Amount, " from the cooperative's account to ", a.To, ", to make good the unpaid payment ", a.Spend.Device, ":", a.Spend.Seq}
+	if a.Kind == ChargePayer {
+		s = slices.Replace(s, 2, 3, " from the payer, ", any(a.Account), ", to ")
+	}
 	if a.Sale != (ShortHash{}) {
 		s = append(s, ", whose claim number is ", ClaimName(a.Spend, a.Sale))
 	}

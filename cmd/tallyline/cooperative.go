@@ -81,20 +81,26 @@ func payOutCommand() *cobra.Command {
 }
 
 func makeGoodCommand() *cobra.Command {
-	return online(draftable(&cobra.Command{
-		Use:   "make-good --charter FILE --key FILE ACCOUNT AMOUNT DEVICE:SEQ",
+	cmd := &cobra.Command{
+		Use:   "make-good --charter FILE --key FILE [--from NUMBER] ACCOUNT AMOUNT DEVICE:SEQ",
 		Short: "Pay a payee, once, for a payment from a barred device, or one that waits",
 		Long: `Pay a payee, once, for a payment from a barred device, or one that waits.
 
 Read the amount and DEVICE:SEQ off the payee's own till: the committee cannot check the amount.
 If the device is barred, give the longer claim number that the till shows in place of DEVICE:SEQ.
-If the payment is confirmed after all, the cooperative gets its money back.
+With --from, the device's own account pays, and any unpaid payment of a lost device will do.
+If the payment is confirmed after all, the money goes back.
 A number pays a payee once: for a second sale under the same number, use "cooperative pay".`,
 		Args: cobra.ExactArgs(3),
-	}), byStewards, func(s *session, args []string) (cli.Result, error) {
+	}
+	from := cmd.Flags().String("from", protocol.Reserve.String(), "charge the account with this `NUMBER`, whose device it is, and not the cooperative")
+	return online(draftable(cmd), byStewards, func(s *session, args []string) (cli.Result, error) {
 		action := protocol.Action{Kind: protocol.MakeGood}
-		if err := fill(&action, args, payeeArgument, amountArgument, spendArgument); err != nil {
+		if err := fill(&action, append(args, *from), payeeArgument, amountArgument, spendArgument, accountArgument); err != nil {
 			return nil, err
+		}
+		if action.Account != protocol.Reserve {
+			action.Kind = protocol.ChargePayer
 		}
 		if len(s.keys) == 0 {
 			return nil, cli.Usagef("give --key, to look the payment up")

@@ -77,6 +77,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.WriteOff:         {aMember, (*Ledger).writeOff},
 	protocol.PayOut:           {anyAccount, (*Ledger).payOut},
 	protocol.MakeGood:         {theLedger, (*Ledger).makeGood},
+	protocol.ChargePayer:      {aMember, (*Ledger).makeGood},
 }
 
 // always makes the effect of a change that cannot be refused.

@@ -462,7 +462,7 @@ func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) 
 }
 
 func TestTwoRecoveriesFromOneBlockDifferThoughTheyAskTheSame(t *testing.T) {
-	underVersion1(t) // which lets a draft with no network name a newcomer
+	underVersion1(t)                                                      // which lets a draft with no network name a newcomer
 	draftFromALostRecovery(t, acceptLoss(), acceptLoss(), p.MaxOrderLife) // which hides its date, so that only the epoch's id tells
 }
 

@@ -110,7 +110,7 @@ func (a *account) walk(c *codec.Codec) {
 func (m *metClaim) walk(c *codec.Codec) {
 	codec.Signed(c, &m.Device)
 	codec.Signed(c, &m.Seq)
-	codec.Signed(c, &m.payee)
+	codec.Signed(c, &m.payee, &m.from)
 	codec.Signed(c, &m.amount)
 	c.Fixed(m.sale[:])
 }

@@ -14,6 +14,7 @@ type MoneyWish struct {
 	Monthly string `json:"monthly"`
 	Percent string `json:"percent"`
 	To      string `json:"to"`
+	Payer   string `json:"payer"` // who makes good, if the cooperative does not
 	Ref     string `json:"ref"`
 	Spend   string `json:"spend"`
 }
@@ -30,6 +31,12 @@ func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 	case protocol.MakeGood:
 		if a.To, err = protocol.ParseAccount(wish.To); err != nil {
 			return err
+		}
+		if strings.TrimSpace(wish.Payer) != "" {
+			a.Kind = protocol.ChargePayer
+			if a.Account, err = protocol.ParseAccount(wish.Payer); err != nil {
+				return err
+			}
 		}
 		a.Spend, a.Sale, err = protocol.ParseClaim(wish.Spend)
 	}

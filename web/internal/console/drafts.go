@@ -125,7 +125,7 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 		action.Clerk, action.Clerk.Limit = wish.Clerk, action.Amount
 	}
 	p := s.newPaper([]any{action, name, wish.Amendment}) // as it was understood, so that 30 is 30.00
-	if wish.Kind == protocol.MakeGood {
+	if action.Kind.MakesGood() {
 		if err := steward.CheckClaim(ctx, s.reader(), &action); err != nil {
 			return ref, err
 		}

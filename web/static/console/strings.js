@@ -195,6 +195,7 @@ const words = {
     aboutMakeGood: "For a payment from a barred device, or one that waits. Read it off the payee's own till: the committee cannot check the amount. If the device is barred, give the till's claim number as the payment's. If it is confirmed after all, the money comes back. A second sale to one payee under the same number takes an ordinary payment.",
     unpaid: "Amount not paid",
     spend: "Payment's number",
+    chargePayer: "Payer to charge (leave it empty if the cooperative pays)",
     reviewMakeGood: "Review making good",
   },
 

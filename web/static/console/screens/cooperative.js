@@ -39,7 +39,8 @@ async function body() {
         orderForm(words.charge, words.aboutCharge, { kind: "charge_dues" }, words.reviewCharge, amount("amount", words.eachMember)),
         payOut(reserveNumber),
         orderForm(words.makeGood, words.aboutMakeGood, { kind: "make_good" }, words.reviewMakeGood,
-          payee(words.claimant), amount("amount", words.unpaid), field("spend", words.spend, { required: true, placeholder: "3:17" })),
+          payee(words.claimant), amount("amount", words.unpaid), field("spend", words.spend, { required: true, placeholder: "3:17" }),
+          field("payer", words.chargePayer, { inputmode: "numeric" })),
       ),
     ),
   ];
