@@ -37,8 +37,8 @@ func backupCommand() *cobra.Command {
 		Long: `Copy all of a node that cannot be made again: its key, its configuration, the
 charter and the archive. The node may be running.
 
-Backing up to the same folder again adds only the new blocks. Every block is
-checked on the way, and so are the charter and the handovers. If the node has
+Backing up to the same folder again adds the new blocks, reads all the old ones,
+and mends any that are damaged. It fails if it cannot. If the node has
 less than the backup, or another history, the backup keeps what it has.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
