@@ -155,7 +155,7 @@ func (s *nodeStatus) read(reply client.Status, roster *protocol.Roster) (err err
 		return err
 	}
 	s.Certified, s.Time = certificate.Outcome.Height, certificate.Outcome.Time
-	return s.roster.VerifyCertificate(certificate)
+	return s.roster.Until(min(s.Epoch, s.roster.Epoch())).VerifyCertificate(certificate) // Nodes that have lost a handover go on past it.
 }
 
 func (s committeeStatus) Text(w io.Writer) {
