@@ -249,7 +249,7 @@ type done struct {
 const notPaidAgain = "Not paid again"
 
 func pays(action protocol.Action) bool {
-	return action.Kind == protocol.PayOut || action.Kind == protocol.MakeGood || action.Kind == protocol.WriteOff
+	return action.Kind == protocol.PayOut || action.Kind.MakesGood() || action.Kind == protocol.WriteOff
 }
 
 func (s *session) doneWith(action protocol.Action, result protocol.Result) done {
