@@ -457,6 +457,7 @@ func (h *history) cooperative() {
 	makeGood.Displaced = true
 	h.order(p.OK, makeGood)
 	h.order(p.UnknownDevice, p.Action{Kind: p.ChargePayer, Account: seller.id, To: owing.id, Amount: 1, Spend: makeGood.Spend})
+	h.order(p.OK, p.Action{Kind: p.ChargePayer, Account: owing.id, To: seller.id, Amount: 1, Spend: p.SpendID{Device: drowned.Device, Seq: 2}})
 
 	// The seller leaves with money, and comes back owing nothing for the month between.
 	payOut := p.Action{Kind: p.PayOut, Account: seller.id, To: leaver.id, Amount: 1_00}
