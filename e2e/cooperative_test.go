@@ -17,7 +17,8 @@ func TestDuesPayForALeaversDebtAndForACheatedPayee(t *testing.T) {
 	ada, shop, victim := w.member("ada", "100.00", "phone"), w.member("shop", "100.00", "till"), w.member("victim", "0", "stall")
 	w.refused("usage", "levy set STEWARD")
 	w.refused("bad_amount", "levy set STEWARD --percent 101")
-	w.says(w.text("levy set STEWARD --monthly 10 --percent 2.5 --now"), "10.00 a month and 2.5% of sales")
+	w.says(w.text("levy set STEWARD --monthly 10 --percent 2.5"), "10.00 a month and 2.5% of sales")
+	w.says(w.text("levy charge STEWARD 10"), "charge every member 10.00")
 	w.image("phone", "clone")
 	w.do("pay --device phone %s 20.00", shop)
 	w.do("sync --device phone")
@@ -33,6 +34,9 @@ func TestDuesPayForALeaversDebtAndForACheatedPayee(t *testing.T) {
 	w.do("cooperative make-good STEWARD %s 3.00 %s", victim, spend)
 	w.says(w.text("cooperative make-good STEWARD %s 3.00 %s --json", victim, spend), `"repeated":true`)
 	w.refused("not_owed", "cooperative make-good STEWARD %s 2.00 %s", victim, spend)
+
+	w.refused("not_owed", "cooperative make-good STEWARD --from %s %s 3.00 %s", ada, victim, spend)
+	w.refused("unknown_device", "cooperative make-good STEWARD --from %s %s 3.00 %s", shop, victim, spend)
 
 	w.refused("not_closed", "account write-off STEWARD %s 1.00 --ref debt", ada)
 	w.do("account close STEWARD %s", ada)
@@ -113,7 +117,7 @@ func TestLong_APayOutThatTimesOutIsMadeOnceWhenItIsTriedAgain(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("ada", "100.00")
 	shop := w.member("shop", "0")
-	w.do("levy set STEWARD --monthly 100 --now")
+	w.do("levy charge STEWARD 100")
 	w.do("levy set STEWARD --monthly 0")
 	w.Nodes[2].Pause()
 	w.Nodes[3].Pause()

@@ -411,7 +411,8 @@ func (h *history) cooperative() {
 	d := leaver.phones[0]
 	h.order(p.OK, p.Action{Kind: p.SetLimits, Limits: []p.NewLimit{{Account: leaver.id, Limit: 90_00}, {Account: seller.id, Limit: 5_00}}})
 	d.sync(p.OK, 89_00)
-	h.order(p.OK, p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 2_00, Share: 150}, AtOnce: true})
+	h.order(p.OK, p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 2_00, Share: 150}})
+	h.order(p.OK, p.Action{Kind: p.ChargeDues, Amount: 2_00})
 	twin := d.backup()
 	d.pay(seller.id, 1_01, 20)
 	d.Add(p.Entry{To: seller.id, Amount: 5_00, Refund: p.SpendID{Device: 1, Seq: 1}})
@@ -455,6 +456,8 @@ func (h *history) cooperative() {
 	h.order(p.AlreadyConfirmed, makeGood)
 	makeGood.Displaced = true
 	h.order(p.OK, makeGood)
+	h.order(p.UnknownDevice, p.Action{Kind: p.ChargePayer, Account: seller.id, To: owing.id, Amount: 1, Spend: makeGood.Spend})
+	h.order(p.OK, p.Action{Kind: p.ChargePayer, Account: owing.id, To: seller.id, Amount: 1, Spend: p.SpendID{Device: drowned.Device, Seq: 2}})
 
 	// The seller leaves with money, and comes back owing nothing for the month between.
 	payOut := p.Action{Kind: p.PayOut, Account: seller.id, To: leaver.id, Amount: 1_00}

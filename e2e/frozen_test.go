@@ -220,7 +220,11 @@ func (w *world) runFrozen(binary string, port int) {
 	// Its clock stands still until it has paid, or its grant would have expired.
 	now := frozenAt.Std
 	config := device.Config{Roster: fixture.Must(node.Roster()), Recent: 10, Now: func() time.Time { return now() }, Light: true}
-	d := fixture.Must(device.Open(struct{ device.Storage }{folder.Open(w.path("device"))}, config))
+	home := folder.Open(w.path("device"))
+	d := fixture.Must(device.Open(struct {
+		device.Home
+		device.Upgradable
+	}{home, home}, config))
 	account := d.Identity().Account
 	_, err := d.Pay(device.Bill{To: account + 1, Amount: 8_00})
 	w.check(err)

@@ -38,10 +38,12 @@ const (
 	Recover          ActionKind = "recover"
 	SetLimits        ActionKind = "set_limits"
 	SetLevy          ActionKind = "set_levy"
+	ChargeDues       ActionKind = "charge_dues"
 	CloseAccount     ActionKind = "close_account"
 	WriteOff         ActionKind = "write_off"
 	PayOut           ActionKind = "pay_out" // from Reserve, or from a closed account
 	MakeGood         ActionKind = "make_good"
+	ChargePayer      ActionKind = "charge_payer" // MakeGood, from the account of the device that paid
 )
 
 // An ActionSpec describes one kind of action: its fields, who may order it, and its wording.
@@ -164,6 +166,8 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: SetLevy, fields: []field{levyField, refField}, says: sayLevy,
 }, {
+	Kind: ChargeDues, Since: 2, fields: []field{chargeField, refField}, says: sayCharge,
+}, {
 	Kind: CloseAccount, fields: []field{accountField}, Button: "Close the account",
 	says: func(a *Action) Sentence {
 		return Sentence{"close ", a.Account, ", which ends its credit limit, its refills and its monthly dues"}
@@ -177,6 +181,8 @@ var ActionSpecs = []ActionSpec{{
 	Kind: PayOut, fields: []field{accountField, paymentField, refField}, says: sayPayOut,
 }, {
 	Kind: MakeGood, fields: []field{paymentField, spendField}, says: sayMakeGood,
+}, {
+	Kind: ChargePayer, Since: 2, fields: []field{accountField, paymentField, spendField}, says: sayMakeGood,
 }}
 
 // Spec returns the kind's row of ActionSpecs, if it has one.
@@ -187,6 +193,9 @@ func (k ActionKind) Spec() (spec ActionSpec, known bool) {
 	}
 	return ActionSpecs[i], true
 }
+
+// MakesGood reports whether it pays a payee for a spend that was not paid.
+func (k ActionKind) MakesGood() bool { return k == MakeGood || k == ChargePayer }
 
 // An Action is what an order asks for.
 type Action struct {
@@ -220,7 +229,7 @@ type Action struct {
 
 	Limits []NewLimit `json:"limits,omitzero"`
 	Levy   Levy       `json:"levy,omitzero"`
-	// AtOnce charges one month's dues now, besides those on the first of each month.
+	// AtOnce charges one month's dues now, besides those on the first of each month. Only version 1 of the rules allows it.
 	AtOnce bool      `json:"at_once,omitzero"`
 	To     AccountID `json:"to,omitzero"`
 	Ref    string    `json:"ref,omitzero"`
@@ -245,7 +254,9 @@ func (a Action) Identity() (name, terms ShortHash, once bool) {
 		named.Account, once = a.Account, a.Ref != ""
 	case SetLevy:
 		once = a.Ref != "" && a.AtOnce && a.Levy.Monthly > 0
-	case MakeGood:
+	case ChargeDues:
+		named.Kind, once = SetLevy, a.Ref != "" // A reference that was used under version 1 stays used.
+	case MakeGood, ChargePayer:
 		a.Displaced = false
 		named, once = a, true
 	case OpenAccounts:

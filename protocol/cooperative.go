@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -81,6 +82,11 @@ func levyField(a *Action, c *codec.Codec) {
 	c.Flag(&a.AtOnce)
 }
 
+func chargeField(a *Action, c *codec.Codec) {
+	walkAmount(c, &a.Amount)
+	refuseUnless(c, 0 < a.Amount && a.Amount <= MaxMonthly, BadAmount, "a charge of dues is from 0.01 to 1000000.00")
+}
+
 func limitsField(a *Action, c *codec.Codec) {
 	codec.List(c, &a.Limits, MaxNewLimits, func(l *NewLimit, c *codec.Codec) {
 		codec.Number(c, &l.Account)
@@ -139,6 +145,10 @@ func sayLevy(a *Action) Sentence {
 	return append(s, sayRef(a)...)
 }
 
+func sayCharge(a *Action) Sentence {
+	return append(Sentence{"charge every member ", a.Amount, " of dues now, on top of any already charged"}, sayRef(a)...)
+}
+
 func sayRef(a *Action) Sentence {
 	if a.Ref == "" {
 		return nil
@@ -170,6 +180,9 @@ func sayPayOut(a *Action) Sentence {
 
 func sayMakeGood(a *Action) Sentence {
 	s := Sentence{"pay ", a.Amount, " from the cooperative's account to ", a.To, ", to make good the unpaid payment ", a.Spend.Device, ":", a.Spend.Seq}
+	if a.Kind == ChargePayer {
+		s = slices.Replace(s, 2, 3, " from the payer, ", any(a.Account), ", to ")
+	}
 	if a.Sale != (ShortHash{}) {
 		s = append(s, ", whose claim number is ", ClaimName(a.Spend, a.Sale))
 	}

@@ -13,8 +13,8 @@ import (
 type MoneyWish struct {
 	Monthly string `json:"monthly"`
 	Percent string `json:"percent"`
-	AtOnce  string `json:"atOnce"` // a box, which is ticked unless this is empty
 	To      string `json:"to"`
+	Payer   string `json:"payer"` // who makes good, if the cooperative does not
 	Ref     string `json:"ref"`
 	Spend   string `json:"spend"`
 }
@@ -22,7 +22,6 @@ type MoneyWish struct {
 func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 	switch a.Kind {
 	case protocol.SetLevy:
-		a.AtOnce = wish.AtOnce != ""
 		a.Levy, err = protocol.ParseLevy(wish.Monthly, wish.Percent)
 	case protocol.WriteOff:
 		a.Ref = strings.TrimSpace(wish.Ref)
@@ -32,6 +31,12 @@ func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 	case protocol.MakeGood:
 		if a.To, err = protocol.ParseAccount(wish.To); err != nil {
 			return err
+		}
+		if strings.TrimSpace(wish.Payer) != "" {
+			a.Kind = protocol.ChargePayer
+			if a.Account, err = protocol.ParseAccount(wish.Payer); err != nil {
+				return err
+			}
 		}
 		a.Spend, a.Sale, err = protocol.ParseClaim(wish.Spend)
 	}

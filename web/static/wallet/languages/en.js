@@ -23,7 +23,7 @@ export default {
   notYet: "Not yet",
 
   tabs: { label: "Main", home: "Wallet", history: "History", settings: "Settings" },
-  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", behind: "Partly synced", silent: "Not answering", failed: "Not synced" },
+  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", behind: "Partly synced", lost: "Reported lost", date: "Not connected", silent: "Not answering", failed: "Not synced" },
   status: { saved: "On its way", pending: "Not checked", confirmed: "Confirmed", refused: "Not paid" },
   kinds: {
     advance: "Advance from the reserve", repayment: "Advance paid back", dues: "Monthly dues", sales_dues: "Dues on your sales", write_off: "Debt written off",
@@ -73,6 +73,9 @@ export default {
     stuck: "Your wallet is not set up yet",
     needsSignal: "This needs signal, just this once.",
     startOver: "Start again",
+    isSheet: "These words are a recovery sheet, not an invitation. If you wrote them down or printed them yourself, they can add this device to your account.",
+    ownSheet: "It is my own sheet",
+    sentSheet: "Were they sent or given to you as an invitation? Then do not go on: somebody else has used it, and can spend from the account. Ask a steward for a new invitation.",
     onlyDevice: "Already have a wallet on another device? Go back and use your recovery sheet. An invitation reports all your other devices lost.",
   },
 
@@ -100,6 +103,7 @@ export default {
     untilWithSignal: (date) => `until ${date}`,
     notSynced: "It gets more when there is signal",
     elsewhere: "Your credit is on your other devices",
+    allTiedUp: "Your credit is tied up on a device that is lost or away",
     atLimit: (amount) => `You get no more credit until your balance is above ${amount}`,
     seeAll: "See all your credit",
     pay: "Pay",
@@ -126,6 +130,7 @@ export default {
     paste: "Paste or type",
     pasteLabel: "Paste or type the code",
     picture: "Picture",
+    restart: "Start the camera again",
   },
 
   code: { copy: "Copy as text", copied: "Copied", short: "The whole receipt does not fit in this code. Copy it as text and pass that on too, or they may not be paid until you have signal." },
@@ -263,7 +268,7 @@ export default {
     receiptLabel: "QR code of the receipt",
     saved: "The cooperative confirms it when either of you has signal. Do not pay again, even if they cannot check it yet.",
     confirmed: "The cooperative has confirmed this payment. It is final.",
-    madeGood: "The cooperative has paid you for this in the payer's place. That is a line of its own in your history.",
+    madeGood: "The stewards have had you paid for this in another way. That is a line of its own in your history.",
     from: "From account",
     to: "To account",
     when: "When",
@@ -290,6 +295,7 @@ export default {
     exportEarlier: "All the earlier payments together, which this device no longer keeps",
     exportLacks: "Payments may be missing from this file, perhaps in the middle. Open the history with signal, wait until they have arrived, and export it again.",
     behind: "The newest payments may not be on this device yet. They arrive with signal. Until then, an export lacks them too.",
+    lost: "This device was reported lost, so it is no longer told your balance or new payments. Look on a device that is in use.",
     lacks: "Some older payments are not on this device yet. They arrive with signal. Until then, an export lacks them too.",
   },
 
@@ -330,6 +336,9 @@ export default {
     now: "This device now has",
     still: "This device still has",
     later: "Your choice takes effect when there is signal.",
+    capped: (cap) => `That is all it can have for now, since its daily maximum is ${cap}.`,
+    tiedUp: (amount) => `That is all it can have for now, since ${amount} is tied up on a device that is lost or away.`,
+    noMore: "That is all that your balance and credit limit allow for now.",
     short: "That is all it can have for now. For more, open Tallyline with signal on your other devices, and then here again.",
   },
 
@@ -443,7 +452,8 @@ export default {
   problems: {
     // This device
     expiring: (days) => `Find signal ${plural(days, { 0: "today", one: "within a day", other: "within # days" })}, or this device will stop paying until you do.`,
-    expired: "This device has been without signal for too long to pay. Nothing is lost: find signal, and it works again.",
+    expired: "This device has been without signal for too long to pay. Nothing is lost: find signal, and it works again. If its date is wrong, correct that first.",
+    checkDate: (date) => `This device says that today is ${date}. If that is wrong, correct it in the device's settings: with a wrong date, it cannot reach the cooperative even with signal.`,
     clock: "This device's date or time has been wrong, so others may be unable to check its payments. Set the clock, then find signal.",
     paused: "Top-ups are paused, so this device can spend only what it has. End the pause in Settings.",
     closed: "The stewards have closed your account. Payments to you still arrive. Ask a steward to settle what you owe, or to pay out what is left.",
@@ -463,6 +473,9 @@ export default {
     onOtherDevice: (has, device) => `This device can pay only ${has}, because your credit is also on ${device}. Pay from there, or pay a part from each.`,
     onNoOneDevice: (has) => `This device can pay only ${has}, and none of your others has the whole amount on it. Pay a part from each.`,
     overLimit: (most) => `Your limit lets you pay only ${most} just now. Pay a part, or ask a steward to raise it.`,
+    overCap: (cap) => `This device's daily maximum is ${cap}. Pay a part, or pay from another device.`,
+    restTiedUp: (most, tied) => `You can pay only ${most} just now, because ${tied} is tied up on a device that is lost or away. Press “Tied up” to see how it comes back.`,
+    tiedUpAndOver: (most, tied) => `You can pay only ${most} just now. Another ${tied} is tied up on a device that is lost or away, and even with that, this is beyond your credit limit.`,
     theirTerms: "Nothing was paid. They take this payment only once it is confirmed. Find signal, and try again.",
     badAmount: "That is not an amount. Write it like 12.50.",
     tooMuch: "That is more than is left. Write a smaller amount.",
@@ -505,6 +518,8 @@ export default {
     // Joining, and the lock
     wrongWords: "A word is wrong, or that is the wrong code. Compare it with your sheet or invitation, letter by letter.",
     oldPaper: "That invitation or sheet has expired, has been used or replaced, or is for another account. If you have joined already, use your latest recovery sheet. If you have none, ask a steward.",
+    isSheet: "That is a recovery sheet, not an invitation. If it is your own, it still works: a new device takes it under “I have a recovery sheet”. If it was sent to you as an invitation, somebody else has used it, so tell a steward.",
+    whichDevice: "Your account has other devices, which are now listed above. Tick any that this one replaces, and press Start again.",
     wrongSheet: "This wallet opens only with the sheet that you had when it last synced. If you have had a new sheet since, show it the older one. An invitation will not open it, nor a sheet that is for another account.",
     sheetUsedUp: "This recovery sheet has added as many devices as it can. Keep the devices that you have, and ask a steward for a new invitation.",
     fiveDevices: "Your account already has five devices. Tick one that this device replaces.",
@@ -521,6 +536,7 @@ export default {
     storageFailed: "The browser's storage failed, and what you last did may have been saved. Free some space, open the wallet again, and look before you repeat anything.",
     notSaved: "The browser could not save this, so nothing was done. Free some space on the device, and try again.",
     noCamera: "The camera is not available. Allow it in the browser's settings, paste the code, or choose a picture of it.",
+    cameraStopped: "The camera has stopped. Close any other app that is using it.",
     noCode: "No QR code was found in that picture. Try a closer or sharper one.",
     other: (code) => `That did not work. Open the wallet again with signal. If it goes on, show a steward this word: ${code}.`,
   },

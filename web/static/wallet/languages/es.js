@@ -23,7 +23,7 @@ export default {
   notYet: "Todavía no",
 
   tabs: { label: "Principal", home: "Cartera", history: "Historial", settings: "Ajustes" },
-  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", behind: "Al día en parte", silent: "No responde", failed: "Sin actualizar" },
+  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", behind: "Al día en parte", lost: "Dado por perdido", date: "Sin conexión", silent: "No responde", failed: "Sin actualizar" },
   status: { saved: "En camino", pending: "Sin comprobar", confirmed: "Confirmado", refused: "No pagado" },
   kinds: {
     advance: "Anticipo de la reserva", repayment: "Anticipo devuelto", dues: "Cuota mensual", sales_dues: "Cuota sobre tus ventas", write_off: "Deuda condonada",
@@ -73,6 +73,9 @@ export default {
     stuck: "Tu cartera aún no está lista",
     needsSignal: "Hace falta señal, solo esta vez.",
     startOver: "Empezar de nuevo",
+    isSheet: "Estas palabras son una hoja de recuperación, no una invitación. Si las anotaste o imprimiste tú, sirven para añadir este dispositivo a tu cuenta.",
+    ownSheet: "Es mi propia hoja",
+    sentSheet: "¿Te las enviaron o te las dieron como invitación? Entonces no sigas: otra persona la ha usado, y puede gastar de la cuenta. Pide una invitación nueva a un gestor.",
     onlyDevice: "¿Ya tienes una cartera en otro dispositivo? Vuelve atrás y usa tu hoja de recuperación. Una invitación da por perdidos todos tus otros dispositivos.",
   },
 
@@ -100,6 +103,7 @@ export default {
     untilWithSignal: (date) => `hasta el ${date}`,
     notSynced: "Recibirá más cuando haya señal",
     elsewhere: "Tu crédito está en tus otros dispositivos",
+    allTiedUp: "Tu crédito está retenido en un dispositivo perdido o ausente",
     atLimit: (amount) => `No tendrás más crédito hasta que tu saldo supere ${amount}`,
     seeAll: "Ver todo tu crédito",
     pay: "Pagar",
@@ -126,6 +130,7 @@ export default {
     paste: "Pegar o escribir",
     pasteLabel: "Pega o escribe el código",
     picture: "Imagen",
+    restart: "Volver a encender la cámara",
   },
 
   code: { copy: "Copiar como texto", copied: "Copiado", short: "El recibo entero no cabe en este código. Cópialo como texto y pásaselo también, o quizá no cobren hasta que tengas señal." },
@@ -290,6 +295,7 @@ export default {
     exportEarlier: "Todos los pagos anteriores juntos, que este dispositivo ya no guarda",
     exportLacks: "En este archivo pueden faltar pagos, quizá en medio. Abre el historial con señal, espera a que lleguen y vuelve a exportarlo.",
     behind: "Puede que los últimos pagos aún no estén en este dispositivo. Llegarán con la señal. Hasta entonces, también faltarán al exportar.",
+    lost: "Este dispositivo se dio por perdido, así que ya no recibe tu saldo ni los pagos nuevos. Míralos en un dispositivo que esté en uso.",
     lacks: "Algunos pagos antiguos aún no están en este dispositivo. Llegarán con la señal. Hasta entonces, también faltarán al exportar.",
   },
 
@@ -330,6 +336,9 @@ export default {
     now: "Este dispositivo tiene ahora",
     still: "Este dispositivo sigue teniendo",
     later: "Tu elección se aplicará cuando haya señal.",
+    capped: (cap) => `Es todo lo que puede tener por ahora, porque su máximo diario es ${cap}.`,
+    tiedUp: (amount) => `Es todo lo que puede tener por ahora, porque hay ${amount} retenidos en un dispositivo perdido o ausente.`,
+    noMore: "Es todo lo que permiten por ahora tu saldo y tu límite de crédito.",
     short: "Es todo lo que puede tener por ahora. Para tener más, abre Tallyline con señal en tus otros dispositivos, y después otra vez aquí.",
   },
 
@@ -442,7 +451,8 @@ export default {
   problems: {
     // This device
     expiring: (days) => `Busca señal ${plural(days, { 0: "hoy", one: "antes de un día", other: "antes de # días" })}, o este dispositivo dejará de pagar hasta que la tenga.`,
-    expired: "Este dispositivo lleva demasiado tiempo sin señal para pagar. No se ha perdido nada: busca señal y volverá a funcionar.",
+    expired: "Este dispositivo lleva demasiado tiempo sin señal para pagar. No se ha perdido nada: busca señal y volverá a funcionar. Si su fecha está mal, corrígela primero.",
+    checkDate: (date) => `Este dispositivo dice que hoy es ${date}. Si no es así, corrígelo en sus ajustes: con la fecha mal, no puede contactar con la cooperativa aunque haya señal.`,
     clock: "La fecha o la hora de este dispositivo han estado mal, y quizá otros no puedan comprobar sus pagos. Ajusta el reloj y busca señal.",
     paused: "Las recargas están en pausa, así que este dispositivo solo puede gastar lo que tiene. Termina la pausa en Ajustes.",
     closed: "Los gestores han cerrado tu cuenta. Los pagos que te hagan siguen llegando. Habla con un gestor para saldar lo que debas o cobrar lo que quede.",
@@ -462,6 +472,9 @@ export default {
     onOtherDevice: (has, device) => `Este dispositivo solo puede pagar ${has}, porque tu crédito está también en ${device}. Paga desde allí, o paga una parte desde cada uno.`,
     onNoOneDevice: (has) => `Este dispositivo solo puede pagar ${has}, y ninguno de los otros tiene el importe entero. Paga una parte desde cada uno.`,
     overLimit: (most) => `Ahora mismo tu límite solo te deja pagar ${most}. Paga una parte, o pide a un gestor que lo suba.`,
+    overCap: (cap) => `El máximo diario de este dispositivo es ${cap}. Paga una parte, o paga desde otro dispositivo.`,
+    restTiedUp: (most, tied) => `Ahora mismo solo puedes pagar ${most}, porque hay ${tied} retenidos en un dispositivo perdido o ausente. Pulsa «Retenido» para ver cómo recuperarlos.`,
+    tiedUpAndOver: (most, tied) => `Ahora mismo solo puedes pagar ${most}. Hay otros ${tied} retenidos en un dispositivo perdido o ausente, y aun con ellos, esto supera tu límite de crédito.`,
     theirTerms: "No se ha pagado nada. Solo aceptan este pago una vez confirmado. Busca señal y vuelve a intentarlo.",
     badAmount: "Eso no es un importe. Escríbelo así: 12,50.",
     tooMuch: "Es más de lo que queda. Escribe un importe menor.",
@@ -504,6 +517,8 @@ export default {
     // Joining, and the lock
     wrongWords: "Hay una palabra mal, o no es el código correcto. Compáralo con tu hoja o tu invitación, letra a letra.",
     oldPaper: "Esa invitación o esa hoja ha caducado, ya se usó, se sustituyó o es de otra cuenta. Si ya te has unido, usa tu hoja de recuperación más reciente. Si no tienes ninguna, habla con un gestor.",
+    isSheet: "Eso es una hoja de recuperación, no una invitación. Si es la tuya, sigue sirviendo: en un dispositivo nuevo, pulsa «Tengo una hoja de recuperación». Si te la enviaron como invitación, otra persona la ha usado, así que avisa a un gestor.",
+    whichDevice: "Tu cuenta tiene otros dispositivos, que ahora aparecen arriba. Marca los que este sustituya, y vuelve a pulsar Empezar.",
     wrongSheet: "Esta cartera solo se abre con la hoja que tenías cuando se sincronizó por última vez. Si desde entonces tienes una hoja nueva, muéstrale la anterior. No la abre una invitación, ni la hoja de otra cuenta.",
     sheetUsedUp: "Esta hoja de recuperación ya no puede añadir más dispositivos. Conserva los que tienes y pide una invitación nueva a un gestor.",
     fiveDevices: "Tu cuenta ya tiene cinco dispositivos. Marca uno al que sustituya este.",
@@ -520,6 +535,7 @@ export default {
     storageFailed: "El almacenamiento del navegador ha fallado, y puede que lo último que hiciste se haya guardado. Libera espacio, vuelve a abrir la cartera y compruébalo antes de repetir nada.",
     notSaved: "El navegador no ha podido guardar esto, así que no se ha hecho nada. Libera espacio en el dispositivo y vuelve a intentarlo.",
     noCamera: "La cámara no está disponible. Permítela en los ajustes del navegador, pega el código o elige una imagen.",
+    cameraStopped: "La cámara se ha detenido. Cierra cualquier otra aplicación que la esté usando.",
     noCode: "No hay ningún código QR en esa imagen. Prueba con una más cercana o más nítida.",
     other: (code) => `No ha funcionado. Vuelve a abrir la cartera con señal. Si sigue pasando, enseña esta palabra a un gestor: ${code}.`,
   },

@@ -90,7 +90,7 @@ export function history(_, signal) {
 
 async function exportAll() {
   const { paid, received, isRefund } = t.payment;
-  const words = { ...t.kinds, ...t.status, paid, received, refund: isRefund, incomplete: t.history.exportLacks, earlier: t.history.exportEarlier };
+  const words = { ...t.kinds, ...t.status, paid, received, refund: isRefund, incomplete: state.stopped === "lost" ? t.history.lost : t.history.exportLacks, earlier: t.history.exportEarlier };
   let [file, step] = [new Blob(), undefined]; // a browser can keep a Blob on its disk
   do {
     step = await call("export", { words, after: step?.next });
@@ -105,7 +105,7 @@ export async function fetchOlder(signal) {
   if (state.link === "idle" && (await call("fetchNames").catch(() => false))) await refresh().catch(reportError);
 }
 
-export const whatIsMissing = () => (state.historyBehind ? notice("info", t.history.behind) : state.historyLacks && notice("info", t.history.lacks));
+export const whatIsMissing = () => (state.stopped === "lost" ? notice("warn", t.history.lost) : state.historyBehind ? notice("info", t.history.behind) : state.historyLacks && notice("info", t.history.lacks));
 
 const rows = (payments) => [...Map.groupBy(payments, (p) => heading(p.time))].map(([date, payments]) => section(date, list(payments.map((p) => paymentRow(p, time)))));
 
