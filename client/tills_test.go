@@ -129,9 +129,6 @@ func TestAnExpiredReceiptOfAnotherTillIsNotReportedAsASecondPayment(t *testing.T
 }
 
 func TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood(t *testing.T) {
-	if knownbug.Shown(t, 435, "both call it good") {
-		return
-	}
 	n := newNetwork(t)
 	old, customer := n.openCounters(100_00, 1)[0], n.newMember(100_00)
 	fresh := n.addCounter(old.account(), old.Identity().Device)

@@ -27,8 +27,7 @@ func (d *Device) Take(receipt *protocol.Receipt, at *sales.Counter) (sales.Taken
 			return taken, err
 		}
 		err = d.edit(func(t *sales.Table) (err error) {
-			// Only the statement can show that a payment which names no device is an old one.
-			checked.Found.Add(sales.OtherTill, !d.config.Light && sales.NamedIn(&receipt.Payment.Entry) == 0 && t.LastHeard().Account == nil)
+			checked.Found.Add(sales.OtherTill, !d.takes(t, receipt))
 			taken, err = t.Take(checked, at)
 			return err
 		})
@@ -56,7 +55,6 @@ func (d *Device) check(receipt *protocol.Receipt) (c sales.Checked, _ error) {
 	c.Found.Add(sales.GrantOver, err == nil && d.ledgerTime() >= expires)
 	c.Found.Add(sales.TillCopied, d.Life&copied != 0)
 	c.Found.Add(sales.TillDropped, d.Life&dropped != 0)
-	c.Found.Add(sales.OtherTill, !d.takes(receipt))
 	c.Found.Add(sales.PayeeNewer, grant.Accounts <= d.Account && !d.asked(receipt.Payment.Entry.Ref))
 	c.Found.Add(sales.BeyondTerms, stall.Terms.Nothing || stall.Terms.Age > 0 && age > stall.Terms.Age+ShowWithin)
 	for _, stopped := range stall.stopped {
@@ -75,7 +73,7 @@ var unverifiable = map[protocol.Code]sales.Findings{
 }
 
 // takes reports whether a receipt is for this device to call good. A receipt can be shown at each of them.
-func (d *Device) takes(receipt *protocol.Receipt) bool {
+func (d *Device) takes(t *sales.Table, receipt *protocol.Receipt) bool {
 	payment := &receipt.Payment.Entry
 	if d.config.Light {
 		return !sales.NamesTill(payment.Ref) || sales.TillOf(payment.Ref) == d.Device
@@ -84,7 +82,7 @@ func (d *Device) takes(receipt *protocol.Receipt) bool {
 	}
 	// The entry says whose turn it is in, since it can be shown with any later grant. The grant proves that this time has come,
 	// so no device has called good what is in the turn of one that came after it.
-	return d.Life&lost == 0 && d.ownTurns().Takes.covers(payment.GrantedAt) && payment.GrantedAt <= receipt.Grant.Outcome.Time
+	return d.Life&lost == 0 && d.hasTurn(d.ownTurns().Takes, payment.GrantedAt, t.LastHeard().Account) && payment.GrantedAt <= receipt.Grant.Outcome.Time
 }
 
 // Collect adds up one of the account's own bills, as sales.Table.Collect does, and makes the request for the rest.

@@ -46,12 +46,14 @@ func (d *Device) refunds(t *sales.Table, original protocol.SpendID) (Refunds, er
 
 // mayRefund reports whether a payment to the account is for this device to pay back.
 func (d *Device) mayRefund(t *sales.Table, payment sales.Refundable) bool {
-	till := sales.NamedIn(&payment.Entry)
-	cannotPay := func(v protocol.DeviceView) bool { return v.Device == till && v.ReceiveOnly }
-	if view := t.LastHeard().Account; till != 0 && (view == nil || !slices.ContainsFunc(view.Devices, cannotPay)) {
-		return till == d.Device
+	till, view, turn := sales.NamedIn(&payment.Entry), t.LastHeard().Account, d.ownTurns().Refunds
+	switch cannotPay := func(v protocol.DeviceView) bool { return v.Device == till && v.ReceiveOnly }; {
+	case till == 0:
+		return d.hasTurn(turn, payment.Since, view)
+	case view != nil && slices.ContainsFunc(view.Devices, cannotPay):
+		return turn.covers(payment.Since) // A lost device never hears of it.
 	}
-	return d.ownTurns().Refunds.covers(payment.Since)
+	return till == d.Device
 }
 
 // checkRefund refuses to pay back more than is left.

@@ -66,3 +66,28 @@ func (t *turns) appendPart(b []byte) []byte {
 	}
 	return appendPart(b, partTurns, t)
 }
+
+// hasTurn reports whether a payment that names no device, and was made under a grant of some time, falls in one of the device's turns.
+// A device that was reported lost may not have heard. So each holds its turn on a lease, and the next waits until that has run out.
+func (d *Device) hasTurn(turn Turn, grantedAt protocol.Time, view *protocol.AccountView) bool {
+	if view == nil || grantedAt >= max(d.ownTurns().Time, d.Heard.Time).Add(protocol.TurnLease) {
+		return false
+	}
+	for _, older := range view.Devices {
+		if older.Lost && older.Device < d.Device && turn.Since != 0 && grantedAt < cmp.Or(older.TurnEnds, turn.Since.Add(protocol.TurnLease)) {
+			return false
+		}
+	}
+	return turn.covers(grantedAt)
+}
+
+// Resign gives up the device's turns until it next reads its account. It must, before it reports itself lost, since its successor then does not wait.
+func (d *Device) Resign() error {
+	return d.do(func() error {
+		if d.turns != nil {
+			d.turns = &turns{Height: d.turns.Height, Time: d.turns.Time}
+			d.unsaved = d.turns.appendPart(d.unsaved)
+		}
+		return nil
+	})
+}

@@ -131,7 +131,9 @@ func (d *device) walk(c *codec.Codec) {
 	codec.Signed(c, &d.budget.used[ofSyncs], &d.budget.used[ofHandIns])
 	codec.Signed(c, &d.budget.at)
 	codec.Signed(c, &d.offence)
-	c.Flags(&d.lost, &d.receiveOnly, &d.resting)
+	if c.Flags(&d.lost, &d.receiveOnly, &d.resting); d.lost {
+		codec.Signed(c, &d.turnEnds)
+	}
 }
 
 func (r *recentSpends) walk(c *codec.Codec) {

@@ -98,7 +98,7 @@ func withoutAmounts(v *protocol.AccountView) *protocol.AccountView {
 	}
 	for _, d := range v.Devices {
 		shown.Devices = append(shown.Devices, protocol.DeviceView{
-			Device: d.Device, Name: d.Name, Key: d.Key, Cap: protocol.MaxAmount, Main: d.Main, ReceiveOnly: d.ReceiveOnly, Lost: d.Lost,
+			Device: d.Device, Name: d.Name, Key: d.Key, Cap: protocol.MaxAmount, Main: d.Main, ReceiveOnly: d.ReceiveOnly, Lost: d.Lost, TurnEnds: d.TurnEnds,
 		})
 	}
 	return shown
