@@ -85,7 +85,7 @@ func Create(storage Home, config Config, id Identity) (*Device, error) {
 	start := position{Head: protocol.HashOf(append([]byte("tallyline/1/first-head"), id.Key...))}
 	d.log = log{base: start, end: start}
 	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device, Want: Automatic}
-	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), d.stamp()
+	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), stampOf(d.storage)
 	if err := d.compact(); err != nil {
 		return nil, err
 	}
@@ -153,13 +153,13 @@ func (d *Device) reload(records [][]byte) {
 		return
 	}
 	d.state = s
-	if stamp := d.stamp(); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
+	if stamp := stampOf(d.storage); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
 		_ = d.stop(copied)
 	}
 }
 
-func (d *Device) stamp() int64 {
-	if s, ok := d.storage.(Stamped); ok {
+func stampOf(storage Storage) int64 {
+	if s, ok := storage.(Stamped); ok {
 		return s.Stamp()
 	}
 	return 0
@@ -213,7 +213,7 @@ func (d *Device) Enrolled(account protocol.AccountID, id protocol.DeviceID, orig
 			return protocol.Errorf(protocol.AlreadyEnrolled, "this is already device %d of account %s", d.Device, d.Account)
 		}
 		if d.Device == 0 {
-			d.Stamp = d.stamp() // moving it was harmless until now, since it had signed nothing
+			d.Stamp = stampOf(d.storage) // moving it was harmless until now, since it had signed nothing
 			d.Origin = origin
 		}
 		d.Account, d.Device = account, id

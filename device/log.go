@@ -36,7 +36,7 @@ type mark struct {
 	offset int // in data, of the next entry
 }
 
-const markEvery = 128
+const markEvery = 32
 
 // add appends e, and returns its encoding.
 func (l *log) add(e *protocol.Entry) []byte {

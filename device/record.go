@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -119,21 +120,40 @@ func (d *Device) save() error {
 
 // compact replaces the storage's records with one that holds the whole state.
 func (d *Device) compact() error {
-	d.unsaved = appendPart([]byte{partStart}, formatVersion, &d.log.base)
-	previous := d.log.base.Time
-	for _, e := range d.log.all() {
-		d.unsaved, previous = protocol.AppendEntry(append(d.unsaved, partEntry), &e, previous), e.Time
+	record := d.whole()
+	d.stored, d.rewrite = len(record), false
+	return d.storage.Replace(record)
+}
+
+// Leave calls move, in the device's turn at its storage, with the one record that it is to have in another.
+// That must see to it that the device can then use the old storage no more.
+func (d *Device) Leave(to Storage, move func(record []byte) error) error {
+	return d.do(func() error {
+		if err := d.edit(func(*sales.Table) error { return nil }); err != nil { // which upgrades it
+			return err
+		}
+		moved := d.state
+		moved.Stamp = stampOf(to)
+		return move(moved.whole())
+	})
+}
+
+func (s *state) whole() []byte {
+	s.unsaved = appendPart([]byte{partStart}, formatVersion, &s.log.base)
+	previous := s.log.base.Time
+	for _, e := range s.log.all() {
+		s.unsaved, previous = protocol.AppendEntry(append(s.unsaved, partEntry), &e, previous), e.Time
 	}
-	d.noteCore()
-	d.noteProof()
-	record := appendHandovers(d.unsaved, d.roster.HandoversSince(0))
-	record = d.appendStrays(d.stall.appendParts(record))
-	for _, n := range d.notices {
+	s.noteCore()
+	s.noteProof()
+	record := appendHandovers(s.unsaved, s.roster.HandoversSince(0))
+	record = s.appendStrays(s.stall.appendParts(record))
+	for _, n := range s.notices {
 		record = n.appendPart(record)
 	}
-	record = d.appendVersion(d.appendLatestPaid(d.turns.appendPart(d.appendAnswers(record))))
-	d.unsaved, d.stored, d.rewrite = nil, len(record), false
-	return d.storage.Replace(record)
+	record = s.appendVersion(s.appendLatestPaid(s.turns.appendPart(s.appendAnswers(record))))
+	s.unsaved = nil
+	return record
 }
 
 // load rebuilds the state from a storage's records.

@@ -5,8 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 func TestStoppedDeviceGetsNoRefillButKeepsItsGrantAndHasItsSpendsConfirmed(t *testing.T) {
@@ -225,19 +223,18 @@ func TestDeletingTheLockFileDoesNotStopADevice(t *testing.T) {
 	w.do("pay --device phone %s 1.00", shop)
 }
 
-// To move a folder to another disk is to copy it, and then to delete the original.
 func TestAFolderThatIsMovedToAnotherDiskGoesOnPaying(t *testing.T) {
-	if knownbug.Shown(t, 425, "the moved device has stopped: restored_copy") {
-		return
-	}
 	w := sharedWorld(t)
-	shop := w.member("shop", "0")
-	w.member("farm", "100.00", "phone")
-	w.clone("phone", "moved")
-	w.check(os.RemoveAll(w.path("phone")))
-	if r := w.try("pay --device moved %s 1.00", shop); r.status != 0 {
-		t.Errorf("the moved device has stopped: %s", r.Error)
-	}
+	shop := w.member("shop", "10.00", "till")
+	farm := w.member("farm", "100.00", "phone")
+	receipt := w.do("pay --device till %s 2.00", farm).Receipt
+	w.do("receive --device phone %s", receipt)
+	w.do("pay --device phone %s 1.00", shop)
+	w.refused("device_exists", "device move --device phone till")
+	w.do("device move --device phone moved") // which copies it, whichever disk that is on
+	w.equal("its next entry", w.do("pay --device moved %s 1.00", shop).Seq, 2)
+	w.refused("already_received", "receive --device moved %s", receipt)
+	w.refused("no_device", "pay --device phone %s 1.00", shop)
 }
 
 // As with `cp -r backup/. phone`, which writes into the files that are there.

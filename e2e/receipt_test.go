@@ -156,8 +156,9 @@ func TestLongReceiptTravelsAsSeveralQRCodes(t *testing.T) {
 
 // hasty gathers a device's records in memory, for a test that cannot wait for thousands of writes.
 type hasty struct {
-	records [][]byte
-	loaded  bool
+	device.Memory // for its Store
+	records       [][]byte
+	loaded        bool
 }
 
 func (h *hasty) Lock() (_ [][]byte, changed bool, _ error) {

@@ -32,6 +32,11 @@ func draftable(cmd *cobra.Command) *cobra.Command {
 // It keeps no record of an order that gets no answer. The ledger voids that one once a later order has decided the
 // same thing, and does what has a name only once. So the same command can be run again, with any keys and anywhere.
 func (s *session) order(action protocol.Action) (cli.Result, error) {
+	if action.Kind == protocol.ReportLost && s.device != nil && action.Device == s.device.Identity().Device {
+		if err := s.device.Resign(); err != nil {
+			return nil, err
+		}
+	}
 	if s.flags.draft == "" && !s.flags.propose {
 		result, err := s.give(action)
 		if err != nil {

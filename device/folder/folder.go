@@ -138,6 +138,9 @@ func (s *Storage) load() ([][]byte, bool, error) {
 
 // leftovers refuses a folder with no log if it has a device's other files, which a new device would take for its own.
 func (s *Storage) leftovers() error {
+	if s.has(movedName) {
+		return protocol.Errorf(device.CorruptLog, "a move of the device to or from %s was cut off; nothing is lost, so repeat that command", s.dir)
+	}
 	for _, pattern := range []string{TableName, historyName + "/*/" + logName, shelfName + "/*/" + logName} {
 		if left, _ := fs.Glob(os.DirFS(s.dir), pattern); len(left) > 0 {
 			return protocol.Errorf(device.CorruptLog, "%s held a device whose log is gone; move the whole folder aside, and add a new device in the place of that one", s.dir)
@@ -176,17 +179,14 @@ func (s *Storage) Append(record []byte) error {
 
 // Replace implements device.Storage.
 func (s *Storage) Replace(record []byte) error {
-	framed := frame(record)
-	next := newMarker(int64(len(framed)))
-	header := make([]byte, headerSize)
-	copy(header, next.encode())
+	log, next := encodeLog(record)
 	s.seen = marker{}
 
 	f, err := s.disk.Create(nextName)
 	if err != nil {
 		return err
 	}
-	if err = writeSynced(f, append(header, framed...), 0); err != nil {
+	if err = writeSynced(f, log, 0); err != nil {
 		_ = f.Truncate(0) // on a disk that is nearly full, it has taken the room that smaller writes need
 	}
 	if err := errors.Join(err, f.Close()); err != nil {

@@ -38,7 +38,7 @@ func (t *Table) bill(to protocol.AccountID, ref string) (b bill) {
 }
 
 func (t *Table) editBill(to protocol.AccountID, ref string, edit func(*bill)) {
-	b, key := bill{made: t.Heard}, billKey(to, ref)
+	b, key := bill{made: max(0, t.Now)}, billKey(to, ref)
 	found := t.read(key, b.walk)
 	if edit(&b); !found && len(b.prices) == 0 { // a printed code stays in use
 		t.store.Put(append(keyOf(toForget, uint64(b.made), 1), key...), nil)
