@@ -42,13 +42,14 @@ func (d *Device) Notices() ([]Notice, error) {
 	return get(d, func() ([]Notice, error) {
 		var refused []Received
 		err := d.consult(func(t *sales.Table) { refused = t.Refusals() })
-		list := slices.DeleteFunc(slices.Clone(d.notices), func(n Notice) bool { // a loss has put that refusal in doubt
+		var list []Notice
+		own := slices.DeleteFunc(slices.Clone(d.notices), func(n Notice) bool { // a loss has put that refusal in doubt
 			return n.Kind == PaymentRefused && d.isInDoubt(n.Spend.Seq)
 		})
 		for _, r := range refused {
 			list = append(list, Notice{ReceiptRefused, r.Why, r.Amount, r.Payer(), r.SpendID})
 		}
-		if d.damage == noticed {
+		if list = append(list, own...); d.damage == noticed {
 			list = append(list, Notice{Kind: ListUnreadable})
 		}
 		return list, err

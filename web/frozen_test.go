@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -326,7 +327,9 @@ func TestLong_AFrozenWalletOutlastsAFullDiskAndAKilledUpgradeAndShutsOutOldTabs(
 	}
 
 	phone.Crash()
-	phone.Open("about:blank").FillDisk(site.Origin)
+	bystander := phone.Open(site.Origin + "/icon.svg")
+	bystander.Until("a page of the wallet's origin", `() => location.pathname === "/icon.svg"`)
+	bystander.LimitDisk(site.Origin, 100_000+fixture.Must(strconv.ParseFloat(bystander.Eval(`async () => (await indexedDB.databases(), (await navigator.storage.estimate()).usage)`), 64)))
 	page := unlock("")
 	page.See("needs some room", "Nothing is lost")
 	page.Inspect("no-room-to-upgrade")

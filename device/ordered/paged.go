@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	mathrand "math/rand/v2"
 	"sync"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -38,9 +39,16 @@ type head struct {
 
 const format = 1
 
+// A Replaceable store can start afresh, even if it is damaged.
+type Replaceable interface {
+	Store
+	// Replace makes the rows of another store the only ones, wholly or not at all.
+	Replace(with Store) error
+}
+
 // Paged returns a store whose rows are a tree in pages. Their numbers say nothing about the rows, so encrypting
 // the pages hides the keys too, and their order. A page that is lost is noticed, since its parent names it.
-func Paged(pages Pages) Store {
+func Paged(pages Pages) Replaceable {
 	s := &paged{stored: pages}
 	s.tree = tree{pageSize: storedPageSize, pages: map[uint64]*page{}, dirty: map[uint64]*page{}, load: s.load}
 	return s
@@ -76,6 +84,26 @@ func (s *paged) Update(f func(Writer) error) (err error) {
 	}
 	s.count(int(s.tree.lastPage-lastPage) * storedPageSize)
 	return s.commit()
+}
+
+// Replace leaves the old pages where they are, but for the root. It cannot know their numbers, so it goes on from a random one far above them.
+func (s *paged) Replace(with Store) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, err := s.stored.Lock(); err != nil {
+		return err
+	}
+	defer s.stored.Unlock()
+	s.head = nil
+	_ = s.begin(nil) // only a stored head can be wrong
+	s.tree.lastPage = 1<<32 + mathrand.Uint64N(1<<48)
+	s.tree.changed(rootPage, new(page))
+	return with.View(func(r Reader) error {
+		for key, value := range r.Ascend(nil, nil) {
+			s.tree.Put(key, value)
+		}
+		return s.commit()
+	})
 }
 
 // begin forgets the pages in memory if another handle has written, or if the last transaction failed.

@@ -77,6 +77,7 @@ func (t *Table) Hear(view *protocol.AccountView, change func(*Heard)) {
 	}
 	value, _ := json.Marshal(h) // it has nothing that JSON cannot hold
 	t.store.Put([]byte{theAccount}, value)
+	t.opened = nil // so that even an idle account has a head, which says in what epoch this was heard
 }
 
 func (t *Table) tipIn(view *protocol.AccountView) uint64 {

@@ -101,4 +101,4 @@ func (t *Table) Takings(from, to protocol.Time) (sum Takings) {
 }
 
 // dateOf returns the first Date that is not before a time.
-func dateOf(at protocol.Time) int64 { return min(max(0, (int64(at)+999)/1000), lastDate) }
+func dateOf(at protocol.Time) int64 { return (min(max(0, int64(at)), lastDate*1000) + 999) / 1000 }

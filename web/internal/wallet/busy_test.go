@@ -112,7 +112,7 @@ func TestTheFirstScreenReadsFewPagesAfterManyPayersHadNoSignal(t *testing.T) {
 		p.sync()
 		stall.syncWhole()
 	}
-	if read := stall.pagesRead(func(w *Wallet) { fixture.Must(w.View(t.Context(), None{})) }); read > 8 {
+	if read := stall.pagesRead(func(w *Wallet) { fixture.Must(w.View(t.Context(), None{})) }); read > 4 {
 		t.Errorf("the first screen read %d pages for four rows", read)
 	}
 }
@@ -132,7 +132,7 @@ func TestASaleReadsNoOldPageThoughAPaymentOnItIsDatedAhead(t *testing.T) {
 	n.member()
 	stall.sync()
 	request := stall.ask("8")
-	if read := stall.pagesRead(func(w *Wallet) { fixture.Must(w.device.Collect(request.Reference, 0)) }); read > 3 { // the root, the head's and the bill's
+	if read := stall.pagesRead(func(w *Wallet) { fixture.Must(w.device.Collect(request.Reference, 0)) }); read > 2 { // the root, and the one with the head and the bills
 		t.Errorf("adding up a new bill read %d pages", read)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/member"
@@ -76,7 +75,7 @@ func (w *Wallet) head(e Exporting, at Progress) (string, error) {
 	}
 	if now.Since != 0 {
 		var sum any = at.Balance - at.Sum
-		if self, _ := client.DeviceIn(now.Heard.Account, w.device.Identity().Device); self.ReceiveOnly { // it is not told the balance
+		if account := now.Heard.Account; account == nil || account.SalesOnly { // it is not told the balance
 			sum = ""
 		}
 		out.Row("", "earlier", "", "", "", "", "", e.Words["earlier"], "", "", sum)

@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"errors"
+
 	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/ordered"
@@ -22,6 +24,19 @@ type home struct {
 func (c Config) home() home { return home{c.Storage(deviceList), c} }
 
 func (h home) Store() ordered.Store { return h.config.Rows }
+
+// Mend implements device.Mendable.
+func (h home) Mend(fill func(ordered.Store) error) error {
+	rows, ok := h.config.Rows.(ordered.Replaceable)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	fresh := ordered.Memory()
+	if err := fill(fresh); err != nil {
+		return err
+	}
+	return rows.Replace(fresh)
+}
 
 func (h home) OldList(name string) ([][]byte, error) {
 	list := h.config.Storage(name)

@@ -144,7 +144,7 @@ func outage(t *testing.T, as func(*phone) player) []string {
 func TestTheLabAsksOfTheNodesJustWhatAWalletDoes(t *testing.T) {
 	wallets := outage(t, asWallet)
 	require.Equal(t, wallets, outage(t, asLab))
-	for _, call := range []string{"granted 0, requested true", "requested false", "HandIns:[[]]", "Named:true", "Named:false", fmt.Sprint(protocol.QueryStatement, ":")} {
+	for _, call := range []string{"granted 0, requested true", "requested false", "HandIns:[[]]", "Named:true", "StoppedSince:0", fmt.Sprint(protocol.QueryStatement, ":")} {
 		require.True(t, slices.ContainsFunc(wallets, func(c string) bool { return strings.Contains(c, call) }), "no call has %q", call)
 	}
 }

@@ -223,7 +223,7 @@ func TestAnExportThatLacksPaymentsSaysSo(t *testing.T) {
 	exported := func() string { return exportOf(stall.Wallet) }
 	sell(5)
 	sell(client.NewestLines + 60)
-	require.Equal(t, ",incomplete,,,,,,Faltan pagos,,", strings.Split(exported(), "\n")[1])
+	require.Equal(t, ",incomplete,,,,,,Faltan pagos,,,", strings.Split(exported(), "\n")[1])
 	fixture.Must(stall.FillHistory(t.Context(), None{}))
 	require.NotContains(t, exported(), "incomplete")
 	require.Equal(t, 1+5+client.NewestLines+60, strings.Count(exported(), "\n"))

@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
@@ -82,18 +83,33 @@ func TestAnOpenBillKeepsItsNoteLongAfterItsReceiptHasLapsed(t *testing.T) {
 	require.Contains(t, next.Next.Text, "Rye")
 }
 
-func TestAWalletWhoseTableIsDamagedSaysSoAndStillPaysButCallsNothingGood(t *testing.T) {
-	n := newTown(t)
-	stall, payer := n.member(), n.member()
-	request := fixture.Must(stall.Request(t.Context(), Asking{Amount: "5", Note: "Rye"}))
-	taken := stall.pay(payer.ask("1"), 0)
-	payer.take(taken, nil)
-	payer.pages.Stored[0] = []byte{}
+func TestAWalletThatHasLostAnyPageSaysSoAndGoesOnButCallsNoOldReceiptGood(t *testing.T) {
+	for lost, pages := uint64(0), uint64(1); lost < pages; lost++ {
+		n, ctx := newTown(t), t.Context()
+		stall, payer := n.member(), n.member()
+		payer.payOften(stall, 500)
+		payer.sync()
+		stall.syncWhole()
+		taken := payer.pay(stall.ask("1"), 0)
+		stall.take(taken, nil)
+		if pages = uint64(len(stall.pages.Stored)); stall.pages.Stored[lost] == nil {
+			continue
+		}
+		stall.pages.Stored[lost], stall.lists[deviceList].Rows = []byte{}, ordered.Paged(stall.pages)
+		stall = n.open(stall.lists)
 
-	view := payer.view()
-	require.Equal(t, []any{[]device.Notice{{Kind: device.ListUnreadable}}, device.CorruptLog}, []any{view.Notices, view.Unreadable})
-	fixture.WantCode(t, errOf(payer.Receive(t.Context(), Receiving{Text: taken})), device.CorruptLog)
-	fixture.Must(payer.Pay(t.Context(), payer.scan(&request)))
-	_, _ = payer.Sync(t.Context(), SyncWish{}) // it cannot keep the news
-	require.EqualValues(t, 5_00, stall.funds().Balance)
+		again, _ := stall.Receive(ctx, Receiving{Text: taken})
+		require.NotEqual(t, member.Good, again.Outcome, lost)
+		if lost <= 1 { // other pages are missed only once they are needed
+			require.Equal(t, []device.Notice{{Kind: device.ListUnreadable}}, stall.view().Notices)
+		}
+		everyPayment(stall.Wallet)
+		stall.pay(payer.ask("2"), 0)
+		payer.sync()
+		stall.sync()
+		require.EqualValues(t, 5_00+1_00-2_00, stall.syncWhole().Balance, lost)
+		require.Equal(t, 502, len(everyPayment(stall.Wallet)), lost)
+		payer.sync()
+		require.Equal(t, member.Good, stall.take(payer.pay(stall.ask("1"), 0), nil).Outcome, lost)
+	}
 }
