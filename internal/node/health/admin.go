@@ -2,6 +2,7 @@ package health
 
 import (
 	"encoding/json"
+	"math"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -86,10 +87,13 @@ func (m *Monitor) addGauges() {
 	gauge("seated", "Devices that wait at the node to be told when to read.", func() float64 { return float64(m.Pipeline.Gate.Lobby.Seated()) })
 	gauge("reserve_limit", "The reserve's limit, in minor units.", func() float64 { limit, _ := reserve(); return float64(limit) })
 	gauge("reserve_free", "What the reserve can still advance, in minor units.", func() float64 { _, free := reserve(); return float64(free) })
-	if m.Web != nil {
-		gauge("web_certificate_expiry_seconds", "When the certificate for browsers expires, since 1970.", func() float64 { return float64(m.Web.Health().Expires / 1000) })
-		gauge("web_certificate_overdue", "1 if that certificate is missing, or should have been renewed.", func() float64 { return oneIf(m.Web.Health().Overdue) })
-	}
+	gauge("web_certificate_overdue", "1 if the certificate for browsers is missing, or should have been renewed.", func() float64 { return oneIf(m.Web != nil && m.Web.Health().Overdue) })
+	gauge("web_certificate_expiry_seconds", "When that certificate expires, since 1970, or infinity if the node needs none.", func() float64 {
+		if m.Web == nil {
+			return math.Inf(1)
+		}
+		return float64(m.Web.Health().Expires / 1000)
+	})
 }
 
 // peerGauges has a series for each other node of the present committee.
