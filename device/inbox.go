@@ -81,7 +81,7 @@ func (in *inbox) count(k *kept, sign int) {
 	if !k.Progress.settled() {
 		in.waiting += sign
 	}
-	if k.Progress == Saved {
+	if k.Progress == Saved && k.signer != (protocol.ShortHash{}) { // one from KeepUnseen has no signer, and no grant to trust
 		in.trust(k, sign > 0)
 	} else if k.Progress == Confirmed {
 		in.spare += sign * len(k.handIn)
@@ -117,6 +117,7 @@ func (in *inbox) forget(id protocol.SpendID) {
 
 // appendParts adds the whole inbox to a record.
 func (in *inbox) appendParts(b []byte) []byte {
+	b = slices.Grow(b, in.size*3/2)
 	for _, k := range in.sorted() {
 		b = k.appendWhole(b)
 	}
@@ -134,7 +135,12 @@ func (in *inbox) sorted() []*kept {
 }
 
 func compareKept(a, b *kept) int {
-	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.Device, b.Device), cmp.Compare(a.Seq, b.Seq), bytes.Compare(a.signer[:], b.signer[:]))
+	if a.at != b.at {
+		return cmp.Compare(a.at, b.at)
+	} else if a.Device != b.Device {
+		return cmp.Compare(a.Device, b.Device)
+	}
+	return cmp.Or(cmp.Compare(a.Seq, b.Seq), bytes.Compare(a.signer[:], b.signer[:]))
 }
 
 // receivedHeader is the part of a stored receipt that has a fixed size.
@@ -150,6 +156,31 @@ type receivedHeader struct {
 	Repeat   bool
 }
 
+// appendTo and read lay it out as encoding/binary does. That takes reflection, which cost more than all else in opening a till.
+func (h *receivedHeader) appendTo(b []byte) []byte {
+	be := binary.BigEndian
+	b = append(be.AppendUint64(be.AppendUint32(b, uint32(h.ID.Device)), h.ID.Seq), h.Signer[:]...)
+	b = append(be.AppendUint32(b, uint32(h.From)), byte(h.Progress))
+	for _, n := range [...]uint64{uint64(h.At), uint64(h.Until), uint64(h.Asked), h.Grant.Tip, uint64(h.Grant.Allowance)} {
+		b = be.AppendUint64(b, n)
+	}
+	if h.Repeat {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func (h *receivedHeader) read(c *codec.Codec) {
+	var b [74]byte
+	c.Fixed(b[:])
+	be := binary.BigEndian
+	*h = receivedHeader{
+		protocol.SpendID{Device: protocol.DeviceID(be.Uint32(b[0:])), Seq: be.Uint64(b[4:])}, protocol.ShortHash(b[12:]),
+		protocol.AccountID(be.Uint32(b[28:])), Progress(b[32]), age(be.Uint64(b[33:])), protocol.Time(be.Uint64(b[41:])),
+		protocol.Amount(be.Uint64(b[49:])), shownGrant{be.Uint64(b[57:]), protocol.Amount(be.Uint64(b[65:]))}, b[73] != 0,
+	}
+}
+
 // appendWhole adds all that the inbox has of a receipt to a record.
 func (k *kept) appendWhole(b []byte) []byte {
 	if b = k.appendPart(b, partReceived); k.Waits != protocol.OK {
@@ -162,13 +193,17 @@ func (k *kept) appendPart(b []byte, kind byte) []byte {
 	if kind == partReceived && k.page != 0 {
 		return codec.Append(k.appendPart(b, partPaged), k.walkPage)
 	}
-	return appendPart(b, kind, &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked, k.grant, k.repeat},
-		protocol.AppendEntry(nil, &k.Entry, 0), []byte(k.Name), []byte(k.Why), k.handIn, k.unchecked)
+	h := receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked, k.grant, k.repeat}
+	c := codec.Writer(h.appendTo(append(b, kind)))
+	for _, blob := range [...][]byte{protocol.AppendEntry(make([]byte, 0, 48), &k.Entry, 0), []byte(k.Name), []byte(k.Why), k.handIn, k.unchecked} {
+		codec.Blob(c, &blob)
+	}
+	return c.Buffer()
 }
 
 func readReceived(c *codec.Codec) *kept {
 	var h receivedHeader
-	if c.Struct(&h); h.Progress > Pending {
+	if h.read(c); h.Progress > Pending {
 		c.Fail(errGarbled)
 	}
 	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until, asked: h.Asked, grant: h.Grant, repeat: h.Repeat}

@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"slices"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
@@ -11,6 +12,7 @@ import (
 // makes the few that are ever handed in. It is for simulations, which cannot afford a hundred million.
 func (d *Device) KeepUnseen(payments []Received) error {
 	return d.do(func() error {
+		d.unsaved = slices.Grow(d.unsaved, 128*len(payments))
 		for _, r := range payments {
 			d.keep(&kept{Received: r, at: d.Clock.Age})
 		}

@@ -370,6 +370,9 @@ type Unsettled struct {
 // Forged reports whether a receipt that could not be checked is a forgery. The
 // roster must have reached the committee that sequenced its hand-in, since a real grant cannot be from a later one.
 func (c Unsettled) Forged(roster *protocol.Roster) bool {
+	if len(c.unchecked) == 0 {
+		return false
+	}
 	receipt, err := protocol.DecodeReceipt(c.unchecked)
 	if err != nil {
 		return false
@@ -381,6 +384,7 @@ func (c Unsettled) Forged(roster *protocol.Roster) bool {
 // Unsettled lists the receipts that have not settled, oldest first.
 func (d *Device) Unsettled() ([]Unsettled, error) {
 	return get(d, func() (list []Unsettled, _ error) {
+		list = slices.Grow(list, d.inbox.waiting)
 		for _, k := range d.inbox.sorted() {
 			if !k.Progress.settled() {
 				list = append(list, Unsettled{Received: k.Received, handIn: k.handIn, unchecked: k.unchecked})
@@ -418,7 +422,7 @@ func (d *Device) provesPayer(k *kept, why protocol.Code) bool {
 // Here and wherever else the device takes in a read, askedIn is the newest epoch that the caller knew when it asked.
 func (d *Device) Settle(askedIn uint32, asOf protocol.Time, payments []Received) ([]Received, error) {
 	return heed(d, askedIn, func() (news []Received, _ error) {
-		for _, r := range payments {
+		for i, r := range payments {
 			k := d.inbox.byID[r.key()]
 			if k == nil || k.Progress.settled() || !r.Progress.settled() {
 				continue
@@ -438,9 +442,11 @@ func (d *Device) Settle(askedIn uint32, asOf protocol.Time, payments []Received)
 			} else if k.repeat || r.Why == WrongTill { // being paid does not make it new
 				settled.Why, settled.repeat = WrongTill, true
 			}
-			d.keep(&settled)
+			if r.Progress == Refused || !d.forgetsUnseen(k) {
+				d.keep(new(settled))
+			}
 			if k.Why != ConfirmedBeforeLoss || r.Progress == Refused { // or else it has been reported as paid
-				news = append(news, settled.Received)
+				news = append(slices.Grow(news, len(payments)-i), settled.Received)
 			}
 		}
 		d.shelveHandIns()

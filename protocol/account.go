@@ -44,7 +44,7 @@ func OriginOf(ledger Hash, name string, recovery PublicKey) Origin {
 
 // ParseAccount reads an account number, ignoring spaces and hyphens.
 func ParseAccount(s string) (AccountID, error) {
-	digits := strings.NewReplacer(" ", "", "-", "").Replace(s)
+	digits := strings.ReplaceAll(strings.ReplaceAll(s, " ", ""), "-", "")
 	n, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil || n/100 < numberBase || n/100-numberBase > math.MaxUint32 {
 		return 0, Errorf(BadAccountNumber, "%q is not an account number; one looks like %s", s, AccountID(1))

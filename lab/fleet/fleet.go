@@ -99,9 +99,6 @@ func newFleet(job *Job) (*fleet, error) {
 		}
 		f.actors = append(f.actors, a)
 	}
-	if job.Profiles != "" {
-		go func() { f.fail(keepProfiles(job.Profiles)) }()
-	}
 	if job.Post != "" {
 		err = f.post.listen()
 	}

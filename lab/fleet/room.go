@@ -26,8 +26,6 @@ type room chan struct{}
 func newRoom(workers, nodes int) room {
 	share := usage.Memory() / 2 / int64(workers)
 	debug.SetMemoryLimit(share)
-	// Most of the heap is idle devices, which each collection goes through again.
-	debug.SetGCPercent(200)
 
 	// Most devices connect to at most f+1 nodes, so memory is sized for that. Files are sized for a connection to every node.
 	devices := share / 2 / connectionBytes / int64(nodes/3+1)

@@ -94,6 +94,7 @@ func Serve(in io.Reader, out io.Writer) {
 type worker struct {
 	*fleet
 	cpuAtZero, starvedAtZero time.Duration
+	stopProfiles func() error // nil if it keeps none
 }
 
 func (w *worker) follow(i *instruction) reply {
@@ -102,6 +103,9 @@ func (w *worker) follow(i *instruction) reply {
 	case opening:
 		if w.fleet, err = newFleet(i.Job); err != nil {
 			return replyOf(err)
+		}
+		if i.Job.Profiles != "" {
+			w.stopProfiles = startProfiles(i.Job.Profiles)
 		}
 	case settingUp:
 		err = w.setUp(ctx, i.Event)
@@ -120,7 +124,10 @@ func (w *worker) follow(i *instruction) reply {
 			t.CPU, t.Starved = usage.Of(os.Getpid()).CPU-w.cpuAtZero, max(usage.Starved(os.Getpid())-w.starvedAtZero, 0)
 		})
 	case reporting:
-		if err = w.failure(); err == nil {
+		if w.stopProfiles != nil {
+			err = w.stopProfiles()
+		}
+		if err = cmp.Or(err, w.failure()); err == nil {
 			return reply{Result: w.result()}
 		}
 	}
