@@ -94,7 +94,7 @@ func Serve(in io.Reader, out io.Writer) {
 type worker struct {
 	*fleet
 	cpuAtZero, starvedAtZero time.Duration
-	stopProfiles func() error // nil if it keeps none
+	stopProfiles             func() error // nil if it keeps none
 }
 
 func (w *worker) follow(i *instruction) reply {
