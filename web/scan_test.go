@@ -1,12 +1,14 @@
 package web_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"image"
+	"image/draw"
 	"image/png"
 	"io"
 	"os"
@@ -171,6 +173,32 @@ func TestLong_ACameraThatStopsIsStartedAgainOrSaidToHaveStopped(t *testing.T) {
 	c.Press("Start the camera again")
 	c.See("10.01")
 	require.Equal(t, "playback", c.Eval(`() => navigator.audioSession.type`), "the tone must pass the mute switch")
+}
+
+func TestLong_OneScreenshotOfARequestCanBePaidEvenInWhiteOnBlack(t *testing.T) {
+	c := up(t)
+	stall, ada := readyMember(t, c, "Millbrook Bakery", 1_00), readyMember(t, c, "Ada Thorne", 400_00)
+	stall.Press("Get paid")
+	stall.Type("Amount", "12.50")
+	stall.Press("Show my request")
+	shots := stall.Photograph()
+	require.Len(t, shots, 1)
+	stall.Inspect("request-in-one")
+
+	shot := fixture.Must(png.Decode(bytes.NewReader(fixture.Must(os.ReadFile(shots[0])))))
+	negative := image.NewGray(shot.Bounds())
+	draw.Draw(negative, negative.Rect, shot, negative.Rect.Min, draw.Src)
+	for i := range negative.Pix {
+		negative.Pix[i] ^= 0xff
+	}
+	file := fixture.Must(os.CreateTemp(t.TempDir(), "*.png"))
+	require.NoError(t, errors.Join(png.Encode(file, negative), file.Close()))
+	for _, picture := range []string{shots[0], file.Name()} {
+		ada.Press("Pay")
+		ada.Choose(picture)
+		ada.See("Check and pay", "12.50", "Millbrook Bakery")
+		ada.Press("Cancel")
+	}
 }
 
 // BenchmarkFrames counts the frames that a slow phone shows in a second. The films of BenchmarkScan take it to be 12.

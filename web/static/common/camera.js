@@ -6,6 +6,7 @@ import { call } from "./core.js";
 const busyMs = 33; // a camera has nothing new sooner
 const idleMs = 100; // spares the battery of a till that waits for a customer
 const cameraSide = 960;
+const negativeEvery = 8; // so many of the camera's pictures, for each that is also searched for a white-on-black code
 const stoppedMs = 1500; // a camera may be muted for a moment as it starts
 const mostRestarts = 2; // in a row, each of which lasted less than:
 const steadyMs = 5000;
@@ -72,11 +73,12 @@ export async function readPicture(file) {
 function reader() {
   const detector = Promise.resolve().then(() => new BarcodeDetector({ formats: ["qr_code"] })).catch(() => undefined);
   const pen = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+  let looks = 0;
   return async (source, shortSide) => {
     const [code] = (await (await detector)?.detect(source).catch(() => {})) ?? [];
     if (code?.rawValue) return call("addFrame", { frame: code.rawValue });
     const { width, grey } = (await brightness(source).catch(() => undefined)) ?? redrawn(pen, source, shortSide);
-    return call("findCode", { width }, grey);
+    return call("findCode", { width, eitherWay: source instanceof ImageBitmap || ++looks % negativeEvery === 0 }, grey);
   };
 }
 
