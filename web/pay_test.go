@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
@@ -278,4 +280,16 @@ func TestANewcomerPaysFromOneDemoWindowToAnother(t *testing.T) {
 	}
 	bob.Press("Done")
 	bob.allConfirmed()
+}
+
+func TestLong_BackFromCheckingAPaymentKeepsWhatWasTyped(t *testing.T) {
+	c := up(t)
+	ada, mill := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Mill", 0).Account
+	ada.draft(mill, "120", "flour")
+	ada.Press("Back")
+	require.Equal(t, mill.String()+" 120 flour", ada.Eval(`() => [...document.querySelectorAll("input")].map((field) => field.value).join(" ")`))
+	ada.Type("Amount", "12")
+	ada.Press("Continue", "Pay 12.00", "Done")
+	ada.allConfirmed()
+	ada.wantSpends(12_00)
 }

@@ -32,10 +32,10 @@ type Key struct {
 
 func (k Key) parse() (protocol.RecoveryKey, error) {
 	key, err := protocol.ParseRecoveryKey(k.Key[strings.LastIndex(k.Key, "/")+1:])
-	if err != nil || key.Account == protocol.Reserve {
-		return key, protocol.Errorf(protocol.BadRecoveryKey, "this is not an account's recovery key")
+	if err == nil && key.Account == protocol.Reserve {
+		err = protocol.Errorf(protocol.BadRecoveryKey, "this is not an account's recovery key")
 	}
-	return key, nil
+	return key, err
 }
 
 // A CheckedKey is a key, with what the committee says of it.

@@ -67,8 +67,19 @@ export const doubtOf = (code) => nameIn(doubts, code) ?? "cannotCheck";
 
 export const waitOf = (code) => nameIn(waits, code) ?? "waitsForStewards";
 
+/**
+ * What is wrong with a sheet's words.
+ * @param {string} message of protocol.ParseRecoveryKey
+ */
+function whichWord(message) {
+  const [number, count] = [/word (\d+) /, /this has (\d+)/].map((pattern) => Number(pattern.exec(message)?.[1]));
+  const nearlyAll = Math.abs(count - 16) <= 3; // far from that, it is some other code
+  return number ? t.problems.wrongWord(number) : nearlyAll ? t.problems.wordCount(count) : t.problems.wrongWords;
+}
+
 /** The problems that need a steward quote the code. */
-export function explain(code) {
+export function explain(code, message = "") {
+  if (code === "bad_recovery_key") return whichWord(message);
   const words = t.problems[problemOf(code)];
   if (code === "unavailable" && dateAdvice()) return `${words} ${dateAdvice()}`;
   return typeof words === "function" ? words(code) : words;

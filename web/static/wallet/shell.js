@@ -3,6 +3,7 @@
 // A screen is a function (argument, signal) that returns a page; the signal aborts when the
 // page goes. A page is {title, body} and optionally:
 //   back    the address that its back arrow leads to
+//   stepBack  what the arrow does instead, if the step before has no address of its own
 //   tab     which tab it belongs to, if it shows the tabs
 //   header  something to show instead of the plain heading
 //   aside   something to show beside the heading
@@ -63,10 +64,12 @@ function draw(screen, argument) {
   fill(app, h("header", {}, page.header ?? heading(page)), h("main.stack", {}, page.body), page.tab && tabs(page.tab));
 }
 
-function heading({ title, back, aside }) {
+function heading({ title, back, stepBack, aside }) {
   // A step that has no address of its own may be shown at the very one that it leads back to.
   const onclick = () => location.hash === `#${back}` && go(back);
-  const arrow = back && h("a.button.plain", { href: `#${back}`, "aria-label": t.back, onclick }, icon("back"));
+  const arrow = stepBack
+    ? h("button.button.plain", { "aria-label": t.back, onclick: stepBack }, icon("back"))
+    : back && h("a.button.plain", { href: `#${back}`, "aria-label": t.back, onclick }, icon("back"));
   return [arrow, h("h1", { tabindex: -1 }, title), aside];
 }
 

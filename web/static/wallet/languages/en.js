@@ -81,7 +81,7 @@ export default {
 
   sheet: {
     title: "Keep your recovery sheet",
-    why: "With this sheet you can add a device, or get your account back if this one is lost. It is shown only now.",
+    why: "With this sheet you can add a device, or get your account back if this one is lost. It is shown only now, so write the 16 words on paper, in order, or print the sheet.",
     heading: (cooperative) => `${cooperative}: recovery sheet`,
     codeLabel: "QR code of your recovery key",
     warning: "Anyone who has this sheet can spend from your account. Keep it at home, away from your phone.",
@@ -368,6 +368,8 @@ export default {
     worth: "A PIN stops someone who picks up your phone. Someone who copies its files can try every six-digit PIN in minutes. Five random words would take them centuries.",
     new: "New passphrase or PIN",
     again: "The same again",
+    chooseNew: "Choose a new PIN",
+    stillLocked: "Your sheet has opened the wallet this once. Choose a new PIN or another lock now, or you will need the sheet again next time.",
     remove: "Remove the lock",
     locked: "Your wallet is locked",
     keyLost: "The browser has lost the key of this wallet. Your payments are still here: show it your recovery sheet.",
@@ -508,6 +510,8 @@ export default {
 
     // Joining, and the lock
     wrongWords: "A word is wrong, or that is the wrong code. Compare it with your sheet or invitation, letter by letter.",
+    wrongWord: (number) => `Word ${number} is wrong. Compare it with your sheet or invitation, letter by letter.`,
+    wordCount: (count) => `That is ${count} words, and there should be 16. Compare them with your sheet or invitation.`,
     oldPaper: "That invitation or sheet has expired, has been used or replaced, or is for another account. If you have joined already, use your latest recovery sheet. If you have none, ask a steward.",
     isSheet: "That is a recovery sheet, not an invitation. If it is your own, it still works: a new device takes it under “I have a recovery sheet”. If it was sent to you as an invitation, somebody else has used it, so tell a steward.",
     whichDevice: "Your account has other devices, which are now listed above. Tick any that this one replaces, and press Start again.",

@@ -81,7 +81,7 @@ export default {
 
   sheet: {
     title: "Guarda tu hoja de recuperación",
-    why: "Con esta hoja puedes añadir un dispositivo, o recuperar tu cuenta si pierdes este. Solo se muestra ahora. Las palabras están en inglés: cópialas tal cual.",
+    why: "Con esta hoja puedes añadir un dispositivo, o recuperar tu cuenta si pierdes este. Solo se muestra ahora, así que escribe las 16 palabras en un papel, en orden, o imprime la hoja. Están en inglés: cópialas tal cual.",
     heading: (cooperative) => `${cooperative}: hoja de recuperación`,
     codeLabel: "Código QR de tu clave de recuperación",
     warning: "Quien tenga esta hoja puede gastar de tu cuenta. Guárdala en casa, lejos del teléfono.",
@@ -368,6 +368,8 @@ export default {
     worth: "Un PIN detiene a quien tome tu teléfono. Quien copie sus archivos puede probar todos los PIN de seis cifras en minutos. Cinco palabras al azar le llevarían siglos.",
     new: "Contraseña o PIN nuevos",
     again: "Otra vez",
+    chooseNew: "Elige un PIN nuevo",
+    stillLocked: "Tu hoja ha abierto la cartera por esta vez. Elige ahora un PIN nuevo u otro bloqueo, o la próxima vez volverás a necesitar la hoja.",
     remove: "Quitar el bloqueo",
     locked: "Tu cartera está bloqueada",
     keyLost: "El navegador ha perdido la clave de esta cartera. Tus pagos siguen aquí: muéstrale tu hoja de recuperación.",
@@ -507,6 +509,8 @@ export default {
 
     // Joining, and the lock
     wrongWords: "Hay una palabra mal, o no es el código correcto. Compáralo con tu hoja o tu invitación, letra a letra.",
+    wrongWord: (number) => `La palabra ${number} está mal. Compárala con tu hoja o tu invitación, letra a letra.`,
+    wordCount: (count) => `Son ${count} palabras, y deben ser 16. Compáralas con tu hoja o tu invitación.`,
     oldPaper: "Esa invitación o esa hoja ha caducado, ya se usó, se sustituyó o es de otra cuenta. Si ya te has unido, usa tu hoja de recuperación más reciente. Si no tienes ninguna, habla con un gestor.",
     isSheet: "Eso es una hoja de recuperación, no una invitación. Si es la tuya, sigue sirviendo: en un dispositivo nuevo, pulsa «Tengo una hoja de recuperación». Si te la enviaron como invitación, otra persona la ha usado, así que avisa a un gestor.",
     whichDevice: "Tu cuenta tiene otros dispositivos, que ahora aparecen arriba. Marca los que este sustituya, y vuelve a pulsar Empezar.",

@@ -47,16 +47,17 @@ function recentPayees() {
 export const payTo = (account) => details({ account: account || undefined });
 
 function details(draft) {
+  const { entered = {} } = draft;
   async function submit(typed) {
     const filled = await call("draft", { draft, account: draft.account, ...typed });
     if (filled.amount > draft.most) throw Object.assign(new Error(), { code: "over_request" });
-    present(confirm, filled);
+    present(confirm, { ...filled, form: { ...draft, entered: typed } });
   }
   const fields = [
-    draft.account ? payee(draft) : field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric" }),
+    draft.account ? payee(draft) : field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric", value: entered.account }),
     draft.most > 0 && notice("info", (draft.reference ? t.pay.inParts : t.pay.ownCount)(money(draft.most))),
-    amountField(t.amount, { required: true, autofocus: true, hint: t.pay.available(money(state.remaining)) }),
-    !draft.reference && !draft.most && field("note", t.pay.note, { maxlength: 32 }),
+    amountField(t.amount, { required: true, autofocus: true, value: entered.amount, hint: t.pay.available(money(state.remaining)) }),
+    !draft.reference && !draft.most && field("note", t.pay.note, { maxlength: 32, value: entered.note }),
   ];
   return { title: t.pay.title, back: "pay", body: form({ fields, label: t.next, submit }) };
 }
@@ -91,6 +92,7 @@ function confirm(draft, signal) {
   return {
     title: t.pay.confirmTitle,
     back: "pay",
+    stepBack: draft.form && (() => present(details, draft.form)),
     body: [
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
       payee(draft),
