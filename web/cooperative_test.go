@@ -1,11 +1,15 @@
 package web_test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
@@ -246,4 +250,35 @@ func TestLong_ALoweredLimitACapAndAClosingShowWhatIsStillOut(t *testing.T) {
 	d.Press("Close the account")
 	d.See("Its devices can still pay up to 260.00 until they sync")
 	d.Inspect("console-closing")
+}
+
+func TestLong_AHistoryHasNamesAndNotesAndGoesBackToItsStart(t *testing.T) {
+	c := up(t)
+	ada, mill := c.OpenAccount("Ada Thorne", 400_00).Account, c.OpenAccount("Mill", 0).Account
+	phone, till := c.AddDevice(ada, "Phone", 300_00), c.AddDevice(mill, "Till", 0)
+	for i := range 120 {
+		fixture.Must(phone.Spend(device.Bill{To: protocol.Reserve, Amount: 1_00, Ref: fmt.Sprintf("gift no. %d.", i)}))
+	}
+	fixture.Must(phone.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, fixture.Must(till.Invoice(2_50))))))
+	c.Sync(phone)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Resize(390, 844)
+	d.Press("Members", "Mill")
+	d.See("Ada Thorne", "2.50")
+	require.NotContains(t, d.Text(), "till-")
+	d.Press("Suspend")
+	d.carryOut("Suspend Mill")
+	d.Press("Orders")
+	d.See("Suspend Mill (" + mill.String() + ")")
+	d.Inspect("console-named-orders")
+
+	d.Press("Dues and funds")
+	d.See("gift no. 119.")
+	d.Inspect("console-history")
+	d.Press("Show more")
+	d.See("gift no. 5.")
+	d.Press("Show more")
+	d.See("gift no. 0.")
+	require.Equal(t, 120, strings.Count(d.Text(), "gift no."))
+	require.NotContains(t, d.Text(), "Show more")
 }

@@ -28,6 +28,8 @@ func main() {
 		"overview":      signedIn(c, console.Steward.Overview),
 		"find":          signedIn(c, console.Steward.Find),
 		"member":        signedIn(c, console.Steward.Member),
+		"history":       signedIn(c, console.Steward.History),
+		"names":         signedIn(c, console.Steward.Names),
 		"reports":       signedIn(c, console.Steward.Reports),
 		"report":        signedIn(c, console.Steward.Report),
 		"reportCSV":     signedIn(c, console.Steward.ReportCSV),

@@ -16,4 +16,11 @@ export const time = dates({ timeStyle: "medium" });
 export const reserveNumber = "10000022";
 export const accountName = (number) => (number === reserveNumber ? t.theReserve : number);
 
+/**
+ * An account's number, after its member's name if that is known.
+ * @param {string} number
+ * @param {Record<string, {name: string}>} names
+ */
+export const who = (number, names) => (names[number] ? `${names[number].name} (${number})` : accountName(number));
+
 export const explain = (code, why) => t.refusals[code]?.(why) ?? t.unknownRefusal(code);

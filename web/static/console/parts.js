@@ -5,7 +5,7 @@ import { call } from "../common/core.js";
 import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { chip, field, form, notice } from "../common/widgets.js";
-import { accountName, day, explain, moment, money } from "./format.js";
+import { accountName, day, explain, moment, money, reserveNumber } from "./format.js";
 import { t } from "./strings.js";
 
 /** Goes to an address, or draws it again if it is the present one. */
@@ -117,14 +117,37 @@ export const accountsTable = (accounts) =>
     [t.lastUsed, (a) => day(Math.max(0, ...a.devices.map((d) => d.used ?? 0))), ".number"],
   ], accounts);
 
-/** The newest lines of an account. */
-export function statement({ account, lines }) {
-  if (lines.length === 0) return empty(t.member.noHistory);
+/**
+ * Asks whose some accounts are. With no answer, their numbers will do.
+ * @param {(string | undefined)[]} accounts
+ * @returns {Promise<Record<string, {name: string}>>}
+ */
+export const namesOf = (accounts) => call("names", { accounts: [...new Set(accounts.filter(Boolean))] }).catch(() => ({}));
+
+/** @param {{kind: string, note: string, refund?: {device: number, seq: number}}} line */
+function whatFor({ kind, note, refund }) {
+  const words = t.member;
+  const isRefund = refund && kind === "spend";
+  const about = isRefund ? `${refund.device}:${refund.seq}` : ["made_good", "recouped"].includes(kind) && note;
+  const detail = about ? words.ofPayment(about) : note;
+  return [isRefund ? words.refund : (words.kinds[kind] ?? kind), detail && h("p.small.soft", {}, detail)];
+}
+
+/** An account's history, newest first, with a button for more. */
+export function statement({ account, history }) {
+  if (history.lines.length === 0) return empty(t.member.noHistory);
   const change = ({ from, to, amount }) => (to === account ? amount : 0) - (from === account ? amount : 0);
-  return table([
+  const columns = [
     [t.member.when, (line) => moment(line.time * 1000)],
-    [t.member.what, (line) => [t.member.kinds[line.kind] ?? line.kind, line.ref && h("p.small.soft", {}, line.ref)]],
-    [t.member.with, (line) => accountLink(line.from === account ? line.to : line.from)],
+    [t.member.what, whatFor],
+    [t.member.with, ({ other, name }) => accountLink(other, (other !== reserveNumber && name) || undefined)],
     [t.amount, (line) => money(change(line)), ".number"],
-  ], lines);
+  ];
+  const [place, all] = [h("div.stack"), []];
+  function add({ lines, next }) {
+    all.push(...lines);
+    const more = async () => add(await call("history", { account, cursor: next }));
+    return fill(place, table(columns, all), next && h("div.buttons", {}, action(t.members.more, more)));
+  }
+  return add(history);
 }

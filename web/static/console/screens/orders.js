@@ -5,8 +5,8 @@ import { download, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { qrCode } from "../../common/qr.js";
 import { chip, facts, list, notice, row, section } from "../../common/widgets.js";
-import { accountName, day, moment, money } from "../format.js";
-import { accountLink, action, empty, fileButton, go, table } from "../parts.js";
+import { day, moment, money, who } from "../format.js";
+import { accountLink, action, empty, fileButton, go, namesOf, table } from "../parts.js";
 import { refreshSession, session } from "../shell.js";
 import { t } from "../strings.js";
 
@@ -36,18 +36,23 @@ async function watch(signal, matters = (_paper) => true) {
   return papers;
 }
 
-export const orders = (_, signal) => ({
-  title: t.menu.orders, tab: "orders",
-  body: watch(signal).then((papers) => [
-    !session.clerk && h("p", {}, words.about(session.bylaws.threshold)),
-    papers.length > 0 ? list([...papers.filter(isOpen), ...papers.filter((paper) => !isOpen(paper))].map(paperRow)) : empty(words.empty),
-    !session.clerk && h("div.buttons", {}, openFile()),
-  ]),
-});
+export const orders = (_, signal) => ({ title: t.menu.orders, tab: "orders", body: inbox(signal) });
 
-const paperRow = (paper) =>
+/** @param {AbortSignal} signal */
+async function inbox(signal) {
+  const papers = await watch(signal);
+  const names = await namesOf(papers.flatMap(({ says }) => says.flat().map(({ account }) => account)));
+  const rows = [...papers.filter(isOpen), ...papers.filter((paper) => !isOpen(paper))].map((paper) => paperRow(paper, paper.lost ? {} : names));
+  return [
+    !session.clerk && h("p", {}, words.about(session.bylaws.threshold)),
+    papers.length > 0 ? h("div.orders", {}, list(rows)) : empty(words.empty),
+    !session.clerk && h("div.buttons", {}, openFile()),
+  ];
+}
+
+const paperRow = (paper, names) =>
   row({
-    address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper).join("; "),
+    address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper, names).join("; "),
     detail: paper.by && words.proposedBy(paper.by), end: paper.state === "draft" ? chip("info", "pen", words.states.draft) : stateChip(paper),
   });
 
@@ -62,8 +67,7 @@ function stateChip({ state, signedByMe, withdrawnByMe, doneBefore, actions }) {
 
 /** A paper's sentences, with the members' names where they are known. */
 function describe({ says }, names = {}) {
-  const who = (account) => (names[account] ? `${names[account].name} (${account})` : accountName(account));
-  const phrase = ({ text, account, amount, date }) => (account ? who(account) : amount ? money(amount) : date ? day(date) : text);
+  const phrase = ({ text, account, amount, date }) => (account ? who(account, names) : amount ? money(amount) : date ? day(date) : text);
   return says.map((phrases) => phrases.map(phrase).join("").replace(/^./, (first) => first.toUpperCase()));
 }
 
