@@ -34,7 +34,7 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 		cli.Group("charter", "Found a ledger: make stewards' keys, and draft and sign its charter",
 			keygenCommand(), draftCharterCommand(), showCharterCommand(), signCharterCommand()),
 		cli.Group("order", "Approve proposals in the inbox, or sign orders as files",
-			listOrdersCommand(), approveOrderCommand(), withdrawOrderCommand(), proposeOrderCommand(),
+			listOrdersCommand(), approveOrderCommand(), declineOrderCommand(), withdrawOrderCommand(), proposeOrderCommand(),
 			showOrderCommand(), signOrderCommand(), submitOrderCommand()),
 		cli.Group("committee", "See, change and recover the committee", showCommitteeCommand(), changeCommitteeCommand(), recoverCommitteeCommand()),
 		cli.Group("steward", "Change the stewards", changeStewardsCommand()),

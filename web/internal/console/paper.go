@@ -26,6 +26,7 @@ type Paper struct {
 	Missing       int              `json:"missing"`
 	WithdrawnByMe bool             `json:"withdrawnByMe"`
 	CanWithdraw   bool             `json:"canWithdraw"`
+	DeclinedBy    []string         `json:"declinedBy,omitempty"`
 	Unsent        bool             `json:"unsent"`            // this browser has signatures from a file that the inbox lacks
 	Awaited       []string         `json:"awaited,omitempty"` // new stewards who have yet to countersign
 	Bylaws        *protocol.Bylaws `json:"bylaws"`            // by which it is judged
@@ -74,7 +75,7 @@ func (s Steward) view(p entry) Paper {
 	for _, order := range p.Orders {
 		view.Actions = append(view.Actions, order.Action)
 	}
-	view.Lost, view.NumbersAsOf = p.Orders.Lost(roster), p.Orders.NumbersAsOf()
+	view.Lost, view.NumbersAsOf, view.DeclinedBy = p.Orders.Lost(roster), p.Orders.NumbersAsOf(), p.DeclinedBy(roster)
 	view.Says = describe(roster, view.Actions)
 	first := view.Actions[0]
 	hasKeys := p.own != nil && p.own.Drafter != protocol.PublicKey{} && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)

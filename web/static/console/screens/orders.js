@@ -24,7 +24,7 @@ let shown;
 /** Fetches the papers, and draws the screen again whenever other stewards change one that `matters`. */
 async function watch(signal, matters = (_paper) => true) {
   const papers = await call("papers");
-  const gist = (all) => JSON.stringify(all.filter(matters).map(({ id, state, signedBy, partDone }) => [id, state, signedBy, partDone]));
+  const gist = (all) => JSON.stringify(all.filter(matters).map(({ id, state, signedBy, declinedBy, partDone }) => [id, state, signedBy, declinedBy, partDone]));
   shown = gist(papers);
   async function look() {
     const now = signal.aborted || acting || document.hidden ? undefined : await call("papers").then(gist, () => undefined);
@@ -122,11 +122,11 @@ const step = (label, method, id, style = "", more = {}) => action(label, async (
 }, style);
 
 function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, awaited, invites }, namesakes) {
-  const approve = (label) => h("div.buttons", {}, step(label, "approve", id, ".primary", { namesakes }));
+  const approve = (label, ...others) => h("div.buttons", {}, step(label, "approve", id, ".primary", { namesakes }), others);
   if (withdrawnByMe) return notice("info", words.youWithdrew);
   if (missing === 0) return approve(words.submit);
   if (state === "draft") return approve(session.clerk || (missing === 1 && !signedByMe && !awaited) ? words.signAndSubmit : words.propose);
-  if (!signedByMe || unsent) return approve(words.approve);
+  if (!signedByMe || unsent) return approve(words.approve, !signedByMe && state === "waiting" && step(words.decline, "withdraw", id));
   return notice("info", awaited?.length === missing ? words.countersign(awaited.join(", ")) : words.lacks(missing), invites && words.comeBack);
 }
 
@@ -149,8 +149,9 @@ function details(tables, { state }, names) {
 }
 
 function signatures(paper) {
-  const { id, signedBy, canWithdraw, bylaws, awaited = [] } = paper;
-  const state = (name) => (signedBy.includes(name) ? chip("good", "check", words.signed) : chip("info", "clock", words.notSigned));
+  const { id, signedBy, canWithdraw, bylaws, awaited = [], declinedBy = [] } = paper;
+  const unsigned = (name) => (declinedBy.includes(name) ? chip("bad", "cross", words.states.declined) : chip("info", "clock", words.notSigned));
+  const state = (name) => (signedBy.includes(name) ? chip("good", "check", words.signed) : unsigned(name));
   return section(words.signatures,
     facts(...bylaws.stewards.map(({ name }) => [name, state(name)]), ...awaited.map((name) => [words.newSteward(name), state()])),
     h("p.small.soft", {}, words.signedOf(signedBy.length, bylaws.threshold)),

@@ -36,7 +36,7 @@ async function body(signal) {
 }
 
 function attention(totals, papers) {
-  const waiting = papers.filter(isOpen).length;
+  const waiting = papers.filter((paper) => isOpen(paper) && !paper.withdrawnByMe).length;
   const item = (address, picture, title) => row({ address, badge: icon(picture), title });
   const items = [
     waiting > 0 && item("orders", "pen", t.overview.ordersWaiting(count(waiting))),
