@@ -357,7 +357,7 @@ func TestLong_TheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
 	d.See("Jory Quill", "Signed two different entries with one number")
 	d.Inspect("console-cheating")
 	d.Press("See the proof")
-	d.See("Pay "+ada.String()+" \nDiffers", "Pay "+mill.String()+" \nDiffers")
+	d.See("Pay Ada Thorne (10000119) \nDiffers", "Pay Ferrowmere Mill (10000216) \nDiffers")
 	d.Inspect("console-proof")
 	d.Resize(390, 844)
 	d.Press("Members", "Ada Thorne")
