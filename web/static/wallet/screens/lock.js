@@ -82,7 +82,7 @@ export const forgotLock = (_, signal) => ({ title: t.lock.forgot, back: "home", 
 export function lock(step) {
   const set = async (secret) => {
     await change("setLock", secret);
-    go(step ? "home" : "settings");
+    go("settings");
   };
   const setTyped = ({ passphrase, again }) => (passphrase === again ? set({ passphrase }) : Promise.reject({ code: "secrets_differ" }));
   const withPasskey = form({ label: t.lock.usePasskey, submit: async () => set(await makePasskey(state.name || state.account)) });
