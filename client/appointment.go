@@ -32,8 +32,8 @@ const (
 	// watchedReceipts is how many a device asks about with each proof. With more, it waits for the end of the rush.
 	watchedReceipts = 16
 
-	// A device that has no seat asks again this long after its last payer could have come, or a third of that once the rush is over.
-	soonestAfterRush, latestAfterRush = 12 * time.Second, 24 * time.Second
+	// A device that has no seat asks again this long after its last payer could have come, or a quarter of that once the rush is over.
+	soonestAfterRush, latestAfterRush = 18 * time.Second, 26 * time.Second
 	// doubt is three standard deviations of the square root of a count of chance events.
 	doubt = 1.5
 )
@@ -59,6 +59,7 @@ type Appointment struct {
 	stoppedSince  protocol.Time
 	few           []protocol.SpendID // all that it waits for, or none
 	came, waiting int                // its receipts that have settled in this rush, and the rest
+	counted       time.Time          // when that was
 	rushBegan     time.Time          // by the node's word, or zero
 }
 
@@ -71,7 +72,7 @@ func (v *visit) appoint() (*Appointment, time.Duration) {
 	till, _ := v.device.Till() // without it, the device only comes back sooner
 	a := &Appointment{
 		rush: v.rush, joined: now.Add(-v.deferred), crowded: v.crowded, id: v.device.Identity(),
-		refill: v.refill, stoppedSince: max(till.StoppedSince, 1), came: len(v.Paid) + len(v.Refused), waiting: v.Waiting,
+		refill: v.refill, stoppedSince: max(till.StoppedSince, 1), came: len(v.Paid) + len(v.Refused), waiting: v.Waiting, counted: now,
 	}
 	a.latest = now.Add(min(payersTurn-v.deferred, v.refill.lasts.Sub(now)))
 	for i := 0; i < len(v.missing) && len(v.missing) <= watchedReceipts; i++ {
@@ -147,7 +148,7 @@ func (c *Client) waitAtNode(ctx context.Context, a *Appointment) {
 			a.woken, again = true, time.Time{}
 		case err == nil && advice.Word == NotYet: // The time has passed, unless the node lies.
 		case err == nil && advice.RushFor == 0:
-			again = time.Now().Add(max(c.between(soonestAfterRush, latestAfterRush)/3, advice.StayAway))
+			again = time.Now().Add(max(c.between(soonestAfterRush, latestAfterRush)/4, advice.StayAway))
 		case err == nil:
 			again = time.Now().Add(max(a.untilLastPayer()+c.between(soonestAfterRush, latestAfterRush), advice.StayAway))
 		case a.failed: // Its next proof finds it another node.
@@ -213,7 +214,8 @@ func (a *Appointment) untilLastPayer() time.Duration {
 		return 0
 	}
 	few, many := max(math.Sqrt(float64(a.waiting))-doubt, 0), math.Sqrt(float64(a.came))+doubt
-	return time.Duration(min(float64(time.Since(a.rushBegan))*few*few/(many*many), float64(LongestRushWait)))
+	rest := float64(a.counted.Sub(a.rushBegan))*few*few/(many*many) - float64(time.Since(a.counted))
+	return time.Duration(min(max(rest, 0), float64(LongestRushWait)))
 }
 
 func earlier(a, b time.Time) time.Time {

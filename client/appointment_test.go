@@ -145,9 +145,9 @@ func TestWhateverOneNodeSaysOfAWaitReceiptsSettleWithinTwoMinutesAndAtLittleCost
 
 func TestAPayeeWithNoSeatJudgesTheRushByItsOwnPayers(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, 200*time.Second)
+		o := newOutage(n, 160*time.Second) // its payers would take 200 s at the pace so far
 		early, began := n.newMember(1000), time.Now().Add(-400*time.Second)
-		for i := range 150 {
+		for i := range 600 {
 			fixture.Must(o.shop.Receive([]member{early, early, o.payer}[i%3].pay(o.shop, 1)))
 		}
 		early.sync()
@@ -158,8 +158,8 @@ func TestAPayeeWithNoSeatJudgesTheRushByItsOwnPayers(t *testing.T) {
 			return Advice{Word: ReadNow}, nil
 		}
 		o.settle()
-		require.WithinRange(t, time.Now(), o.ends, o.ends.Add(25*time.Second))
-		require.LessOrEqual(t, o.waits, 8, "asking every 18 s would take twelve")
+		require.WithinRange(t, time.Now(), o.ends, o.ends.Add(26*time.Second))
+		require.LessOrEqual(t, o.waits, 7, "asking every 22 s would take nine")
 	})
 }
 

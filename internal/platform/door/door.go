@@ -77,6 +77,7 @@ type Door struct {
 	mu       sync.Mutex
 	conns    []*Conn
 	seats    list.List // of *Conn: see seat.go
+	risen    int       // how many of conns have had a seat
 	ports    []net.Listener
 	networks map[netip.Prefix]*network
 	held     int    // of memory
@@ -248,7 +249,9 @@ func (d *Door) remove(c *Conn) {
 
 // vacate frees a connection's place.
 func (d *Door) vacate(c *Conn) {
-	d.held -= c.memory()
+	if d.held -= c.memory(); c.risen {
+		d.risen--
+	}
 	last := len(d.conns) - 1
 	d.conns[c.index] = d.conns[last]
 	d.conns[c.index].index = c.index
@@ -266,6 +269,7 @@ type Conn struct {
 	door      *Door
 	index     int           // in door.conns
 	seat      *list.Element // in door.seats, while it has no place
+	risen     bool          // it came to its place from a seat
 	networks  [len(networkSizes)]*network
 	number    uint64 // in the order of arrival
 	held      int    // bytes of bodies

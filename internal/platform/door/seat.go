@@ -1,8 +1,6 @@
 package door
 
-import (
-	"time"
-)
+import "time"
 
 // A caller that has proved a key, and has only to wait, may change its place for a seat. Nothing is read from it
 // there, so it holds only its socket and the buffers that TLS already had. Seats never keep a newcomer out: when
@@ -14,13 +12,19 @@ const (
 	spareFiles = 2048
 	// sparePlaces is how many callers can have places beside the fullest seats, without costing anybody a seat.
 	sparePlaces = 1024
+	// keptSeats is how many seats are kept for callers that have risen, most of whom sit down again a round trip later.
+	keptSeats = 512
 )
 
 // Sit gives up the connection's place for a seat, and reports whether there was one.
 func (c *Conn) Sit() (seated bool) {
 	c.update(func(time.Time) {
 		d := c.door
-		if seated = c.ctx.Err() == nil && d.seats.Len() < min(maxSeats, d.files-max(sparePlaces, len(d.conns))); seated {
+		free := min(maxSeats, d.files-sparePlaces) - d.seats.Len()
+		if !c.risen {
+			free -= min(d.risen, keptSeats)
+		}
+		if seated = c.ctx.Err() == nil && free > 0; seated {
 			d.vacate(c)
 			c.seat = d.seats.PushBack(c)
 		}
@@ -35,7 +39,8 @@ func (c *Conn) Rise() bool {
 	c.update(func(now time.Time) {
 		if !hungUp && c.ctx.Err() == nil {
 			c.door.seats.Remove(c.seat)
-			c.seat, c.paidUntil = nil, now.Add(c.door.grace)
+			c.seat, c.risen, c.paidUntil = nil, true, now.Add(c.door.grace)
+			c.door.risen++
 			closing = c.door.occupy(c, now)
 		}
 	})

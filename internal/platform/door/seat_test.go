@@ -39,13 +39,25 @@ func TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort(t *testing.T) {
 		for range 100 {
 			require.True(t, knock(d, "192.0.2.1").Sit())
 		}
-		newcomers := crowd(d, sparePlaces+30)
-		require.False(t, newcomers[0].Sit())
-		require.Equal(t, []int{len(newcomers), 70}, []int{len(d.conns), d.seats.Len()})
+		require.False(t, crowd(d, sparePlaces)[0].Sit())
+		crowd(d, 30)
+		require.Equal(t, []int{sparePlaces + 30, 70}, []int{len(d.conns), d.seats.Len()})
 		time.Sleep(connectionGrace)
 		crowd(d, 30)
 		require.Equal(t, 70, d.seats.Len(), "a caller that has stalled goes before one that sits")
 	})
+}
+
+func TestASeatIsKeptForACallerThatHasRisenUntilItLeaves(t *testing.T) {
+	d := ForDevices()
+	d.files = sparePlaces + 1
+	first, second := knock(d, "192.0.2.1"), knock(d, "192.0.2.2")
+	for range 2 {
+		require.True(t, first.Sit() && first.Rise())
+		require.False(t, second.Sit())
+	}
+	first.Close()
+	require.True(t, second.Sit())
 }
 
 func TestReadsThatNeverEndKeepNoRefillOut(t *testing.T) {
