@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: The node met a damaged block and is mending it from its peers. The disk may be dying.
 
+      - alert: MirrorBehind
+        expr: tallyline_mirror_lag_seconds > 60
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: The mirror at {{ $labels.mirror }} is over a minute behind, or this node cannot reach it.
+
       - alert: ReserveNearlyUsed
         expr: tallyline_reserve_free < 0.1 * tallyline_reserve_limit
         for: 10m

@@ -301,3 +301,16 @@ tests:
           - exp_labels: {severity: warn, instance: b}
             exp_annotations:
               summary: The disk is nine-tenths full, or will be full in two weeks. The node stops when it is.
+
+  - name: a mirror may restart, but not stay behind
+    interval: 1m
+    input_series:
+      - {series: 'tallyline_mirror_lag_seconds{mirror="vault:7404"}', values: '1 70 1 0+60x9'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MirrorBehind, exp_alerts: []}
+      - eval_time: 8m
+        alertname: MirrorBehind
+        exp_alerts:
+          - exp_labels: {severity: warn, mirror: "vault:7404"}
+            exp_annotations:
+              summary: The mirror at vault:7404 is over a minute behind, or this node cannot reach it.

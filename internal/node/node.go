@@ -25,6 +25,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/node/mirror"
 	"ferrowmere.coop/tallyline/internal/node/pipeline"
 	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
@@ -96,6 +97,7 @@ type Node struct {
 	queries  *query.Service
 	recovery *recovery.Recovery
 	monitor  *health.Monitor
+	mirrors  *mirror.Watcher
 }
 
 // Run runs a node until ctx ends, and then returns nil. An error means that the
@@ -186,6 +188,10 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Pipeline: n.pipeline, Recovery: n.recovery,
 		Load: &gate.Load, Metrics: counts, Lies: lies, Log: log, Waiting: n.waiting, Started: started, Build: n.config.Build, Web: web,
 	}
+	n.mirrors = &mirror.Watcher{
+		Mirrors: folder.Config.Mirrors, Peers: peers, Members: n.members, Metrics: counts, Certified: n.replica.Certified, Submit: n.pipeline.Submit,
+	}
+	n.mirrors.LetIn(mesh)
 	mesh.Serve(membership.TopicClearance, n.pipeline.AnswerClearance)
 	n.members.Connect(mesh, peers, catchup.Serve(mesh, n.replica.Store, n.members.Roster, parts.EagerNews))
 	return nil
@@ -239,6 +245,7 @@ func (n *Node) work(ctx context.Context) error {
 	group.Go(func() error { return n.recovery.WatchForOrder(ctx) })
 	group.Go(func() error { return n.recovery.Spread(ctx) })
 	group.Go(func() error { return n.monitor.Run(ctx) })
+	group.Go(func() error { return n.mirrors.Run(ctx) })
 	group.Go(func() error {
 		n.replica.Store.Scrub(ctx, n.rejoiner.FetchBlocks)
 		return ctx.Err()

@@ -108,6 +108,9 @@ type endpoint struct {
 	liveness  map[ID]*peerLiveness
 	senders   map[route]*Link
 	idle      map[route]*Link // kept from an earlier call
+
+	mirrors      map[ID]string
+	mirrorTopics []Topic
 }
 
 // A dialRecord is when a dial to a peer last connected, and when one that began after that last failed.
@@ -182,7 +185,7 @@ func (m *Mesh) SetPeersAndSeeds(addresses, seeds map[ID]string) {
 		}
 	}
 	for _, link := range m.links {
-		if _, ok := m.addresses[link.Peer]; !ok {
+		if _, ok := m.addresses[link.Peer]; !ok && !m.isMirror(link.Peer) {
 			link.Close()
 		}
 	}
@@ -255,6 +258,7 @@ func (m *Mesh) showOut(link *Link) {
 func (m *Mesh) admit(conn *tls.Conn, from route, trip time.Duration) {
 	m.mu.Lock()
 	_, known := m.addresses[from.peer]
+	known = known || m.isMirror(from.peer) && slices.Contains(m.mirrorTopics, from.topic)
 	serve := m.acceptors[from.topic]
 	stay := time.Until(m.guests[from.peer])
 	if !known && stay <= 0 || serve == nil || m.serving[from.peer] >= maxServing {
@@ -353,7 +357,7 @@ func (m *Mesh) Dial(to ID, topic Topic) *Link {
 
 // dial is Dial after a pause, with the lock held.
 func (m *Mesh) dial(to route, pause time.Duration) *Link {
-	return m.dialAt(to, m.addresses[to.peer], pause)
+	return m.dialAt(to, cmp.Or(m.addresses[to.peer], m.mirrors[to.peer]), pause)
 }
 
 func (m *Mesh) dialAt(to route, address string, pause time.Duration) *Link {

@@ -76,10 +76,14 @@ func (h *Home) charterFor(target *Home) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", h.CharterFile(), err)
 	}
-	if theirs, err := target.Roster(); err == nil && theirs.Ledger != ours.Ledger {
-		return nil, protocol.Errorf("file_exists", "%s has another ledger's charter; choose a new folder", target.Dir)
+	return text, target.checkLedger(ours.Ledger)
+}
+
+func (h *Home) checkLedger(ledger protocol.Hash) error {
+	if own, err := h.Roster(); err == nil && own.Ledger != ledger {
+		return protocol.Errorf("file_exists", "%s has another ledger's charter; choose a new folder", h.Dir)
 	}
-	return text, nil
+	return nil
 }
 
 func (h *Home) placeCharter(text []byte) error {

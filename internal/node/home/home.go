@@ -46,6 +46,9 @@ type Config struct {
 	// It is empty since the charter and peers.json usually name enough nodes, and a seed goes stale. Its gain was
 	// not measured (journal/bugs/126-wiped-node-knows-nobody.md, journal/bugs/109-status-says-two-to-spare.md).
 	Seeds map[protocol.PublicKey]string `json:"seeds,omitempty"`
+	// Mirrors may fetch the archive, by key and address. With one, losing every node's disk costs about a second of blocks
+	// (journal/mirrors.md). It is empty since a mirror sees every payment. Name each one that the stewards have approved.
+	Mirrors map[protocol.PublicKey]string `json:"mirrors,omitempty"`
 }
 
 // Listen is where a node listens, each as host:port.
