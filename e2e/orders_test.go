@@ -22,8 +22,8 @@ import (
 func TestLong_CorrectingTheDuesDoesNotChargeTheMistake(t *testing.T) {
 	w := newFrontedWorld(t)
 	w.open("shop", "1000")
-	kept := w.timesOut(noQuorum, "levy charge %s 500", adaAndBen)
-	w.do("levy charge %s 5.00", adaAndBen)
+	kept := w.timesOut(noQuorum, "levy set %s --monthly 500 --now", adaAndBen)
+	w.do("levy set %s --monthly 5.00 --now", adaAndBen)
 	w.deliver(kept) // nor may a liar
 	w.equal("the balance, less any dues that are owed", w.net("shop"), "-5.00")
 }
@@ -293,7 +293,7 @@ func TestAWriteOffNeedsAReferenceOfItsOwn(t *testing.T) {
 	const both = asAda + " --key ben.key"
 	w.do("account open %s --name farm --limit 100 --recovery farm.key", both)
 	leaver := w.do("account open %s --name leaver --limit 100 --recovery leaver.key", both).Account
-	w.do("levy charge %s 100", both)
+	w.do("levy set %s --monthly 100 --now", both)
 	w.do("account close %s %s", both, leaver)
 	writeOff := "account write-off " + both + " " + leaver
 	w.refused("no_reference", "%s 30", writeOff)

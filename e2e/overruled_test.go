@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
@@ -36,7 +37,7 @@ func TestLong_AnUnansweredApprovalCannotUndoTheStewardsNext(t *testing.T) {
 
 func TestDuesUnderAUsedReferenceChangeNoRateAndVoidNoCorrection(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
-	w.do("levy charge STEWARD 5 --ref once")
+	w.do("levy set STEWARD --monthly 5 --percent 1 --now --ref once")
 	w.do("levy set STEWARD --monthly 8 --percent 2")
 	w.do("levy set STEWARD --monthly 3 --draft correction.json")
 	for _, how := range []string{"", "--propose"} {
@@ -44,6 +45,9 @@ func TestDuesUnderAUsedReferenceChangeNoRateAndVoidNoCorrection(t *testing.T) {
 		w.refused("name_used", "levy charge STEWARD 6 --ref once %s", how)
 		w.says(w.text("overview STEWARD"), "members pay 8.00 a month and 2% of sales")
 	}
+	w.says(w.text("levy set STEWARD --monthly 5 --percent 1 --now --ref once"), "charged nothing and changed no rate")
+	w.refused("name_used", "levy set STEWARD --monthly 6 --now --ref once")
+	w.says(w.refused("usage", "levy set STEWARD --monthly 5 --now --propose").Message, "levy charge 5.00")
 	w.do("order submit CHARTER correction.json")
 	w.says(w.text("overview STEWARD"), "members pay 3.00 a month")
 }
@@ -61,13 +65,14 @@ func TestNoWayOfCorrectingDuesIsAdvisedToChargeThemAgain(t *testing.T) {
 func TestLong_DuesThatAreRunAgainAreChargedOnceAndUndoNoLaterOrder(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("shop", "100")
-	w.unheard("levy charge STEWARD 10")
+	w.unheard("levy set STEWARD --monthly 10 --now")
 	w.do("levy set STEWARD --monthly 3")
-	said := w.text("levy charge STEWARD 10")
-	w.says(said, "was not done a second time")
+	said := w.text("levy set STEWARD --monthly 10 --now")
+	w.says(said, "changed no rate", "without --now")
+	w.equal("naming rates that are not in force", strings.Contains(said, "10.00"), false)
 	w.says(w.text("overview STEWARD"), "members pay 3.00 a month")
 	w.do("levy set STEWARD --monthly 10")
 	w.says(w.text("overview STEWARD"), "members pay 10.00 a month")
 	w.equal("the balance", w.balance("shop").Balance, -10_00)
-	w.refused("name_used", "levy charge STEWARD 11")
+	w.refused("name_used", "levy set STEWARD --monthly 11 --now")
 }

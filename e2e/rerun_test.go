@@ -26,7 +26,7 @@ func TestLong_AnOrderWhoseAnswerCannotBeWrittenCountsOnceUnderAnyNameForItsKey(t
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("ada", "100")
 	shop := w.member("shop", "0")
-	w.do("levy charge STEWARD 100")
+	w.do("levy set STEWARD --monthly 100 --now")
 	w.do("levy set STEWARD --monthly 0")
 	w.unheard("cooperative pay STEWARD " + shop + " 1 --ref a")
 	w.do("cooperative pay STEWARD %s 1 --ref a", shop)

@@ -187,13 +187,13 @@ func TestLong_TwoOrdersForTheSameMonthNowChargeItOnce(t *testing.T) {
 	ada.Eval(`(address) => location.hash = address`, bens)
 	ada.See("Proposed by Ben", "once under the reference")
 	ada.Press("Approve")
-	ada.See("The ledger refused it", "another has decided the same thing")
+	ada.See("Did nothing", "not done a second time")
 	ada.reviewAMonthNow("30")
 	ada.Press("Sign and propose")
 	ada.See("It lacks 1 signature")
 	ben.Eval(`(address) => location.hash = address`, ada.Eval(`() => location.hash`))
 	ben.Press("Approve")
-	ben.See("no rate was changed", "not done a second time")
+	ben.See("Did nothing", "not done a second time")
 }
 
 func TestLong_AnAbandonedDraftIsNotListedAsNeedingASignature(t *testing.T) {
@@ -201,7 +201,7 @@ func TestLong_AnAbandonedDraftIsNotListedAsNeedingASignature(t *testing.T) {
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.reviewAMonthNow("30")
 	d.Press("Orders")
-	d.See("Every steward sees", "Set every member's dues")
+	d.See("Every steward sees", "Charge every member")
 	require.Contains(t, d.Text(), "Draft in this browser")
 	require.NotContains(t, d.Text(), "Needs your signature")
 }

@@ -12,56 +12,6 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func setLevyCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "set --charter FILE --key FILE [--monthly AMOUNT] [--percent P]",
-		Short: "Set every member's dues: a monthly amount, a share of sales, or both",
-		Long: `Set every member's dues: a monthly amount, a share of sales, or both.
-
-The part that you leave out becomes 0. Dues come out of free credit, never out of what a
-device carries; the rest is owed. "tallyline overview" shows the dues in force.
-The monthly amount first falls due on the next first of a month; "levy charge" charges now.`,
-		Args: cobra.NoArgs,
-	}
-	// Dues give the cooperative an income. A new ledger has none, since they are the members' to decide; set
-	// them once they have. Their gain was not measured. journal/dues.md has their design and what they cost.
-	monthly := cmd.Flags().String("monthly", "", "the `AMOUNT` that falls due on the first of each month")
-	percent := cmd.Flags().String("percent", "", "the share of each sale, as a percentage `P` like 1.5")
-	return online(draftable(cmd), byStewards, func(s *session, _ []string) (cli.Result, error) {
-		if *monthly == "" && *percent == "" {
-			return nil, cli.Usagef("give --monthly, --percent or both; --monthly 0 ends the dues")
-		}
-		levy, err := protocol.ParseLevy(*monthly, *percent)
-		if err != nil {
-			return nil, err
-		}
-		return s.order(protocol.Action{Kind: protocol.SetLevy, Levy: levy})
-	})
-}
-
-func chargeDuesCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "charge --charter FILE --key FILE [--ref NAME] AMOUNT",
-		Short: "Charge every member dues now, once, besides those of the first of the month",
-		Long: `Charge every member dues now, once, besides those of the first of the month.
-
-It changes no rate, and it cannot be undone.`,
-		Args: cobra.ExactArgs(1),
-	}
-	ref := cmd.Flags().String("ref", "", "the `NAME` under which it is charged once (default: the present month, like 2027-01)")
-	return online(draftable(cmd), byStewards, func(s *session, args []string) (cli.Result, error) {
-		action := protocol.Action{Kind: protocol.ChargeDues, Ref: *ref}
-		if err := fill(&action, args, amountArgument); err != nil {
-			return nil, err
-		}
-		result, err := s.named(action)
-		if protocol.CodeOf(err) == protocol.NameUsed { // The ledger's advice names no flags.
-			err = cli.Errorf(protocol.NameUsed, "dues have been charged already, so nothing was changed; give a new --ref only to charge them once more")
-		}
-		return result, err
-	})
-}
-
 func payOutCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pay --charter FILE --key FILE --ref NAME ACCOUNT AMOUNT",

@@ -18,6 +18,6 @@ Sparing only proposals in the inbox was not tried. It would change a rule of the
 **Fix.** Under version 2 of the rules, `set_levy` only sets the rates, and `charge_dues` only charges. A repeated charge decides nothing, so the correction stands. Setting the same rates again still voids a mistake.
 The stewards now say which of the two they mean. A charge takes its name from the same set as before, so a month that was charged under version 1 is not charged again.
 
-**Cost.** `levy set --now` is gone. Keeping it as two orders would have kept the bug, since running it again would set the rates again.
+**Cost.** `levy set --now` gives both orders, so it cannot be drafted or proposed. We first removed it, thinking that a repeat would have to set the rates again. It need not: the command looks the reference up, and sets the rates only while that is unused.
 
 **Tests.** `TestARepeatOfTheDuesLeavesACorrectionThatWaits` and `TestSettingTheSameRatesAgainVoidsAMistakeButNoChargeThatWaits`, in `internal/ledger`.
