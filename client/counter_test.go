@@ -72,3 +72,10 @@ func (c counter) show(receipt string) sales.Taken {
 }
 
 func calledGood(r sales.Taken) bool { return r.Progress == device.Saved }
+
+// successor retires a device, which is then heard of no more, and adds another.
+func (c counter) successor() counter {
+	id := c.Identity()
+	fixture.Must(c.n.client().Order(c.n.soon(), protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key))
+	return c.n.addCounter(id.Account)
+}

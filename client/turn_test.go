@@ -16,7 +16,7 @@ func TestATillThatLosesItsHistoryKeepsItsOwnSalesAndTakesNoneOfTheOldTills(t *te
 	earlier := customer.pay(old.member, 7_00)
 	theirs := old.show(earlier)
 	n.Pass(time.Minute)
-	till := n.addCounter(old.account(), old.Identity().Device)
+	till := old.successor()
 	till.visit()
 	n.Pass(time.Minute)
 	customer.sync()

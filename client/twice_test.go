@@ -119,7 +119,7 @@ func TestEachPaymentCanBeRefundedByOneDeviceOnly(t *testing.T) {
 	require.Equal(t, only(gate), refunders(sell(asks(gate)), office, gate))
 
 	n.Pass(time.Hour)
-	fresh := n.addCounter(account, office.Identity().Device)
+	fresh := office.successor()
 	require.Empty(t, refunders(old, gate, fresh), "the lost device may have a refund that nobody has heard of")
 	n.Pass(time.Hour)
 	require.Empty(t, refunders(sell(typed), gate, fresh), "only its payer's clock says that the lost device never had it")
@@ -133,7 +133,7 @@ func TestANewPhoneDoesNotRefundWhatTheOldOneRefundedBeforeItWasLost(t *testing.T
 	sale := old.show(customer.pay(old.member, 40_00))
 	fixture.Must(old.Pay(device.Refunding(sale.Received)))
 	n.Pass(time.Hour)
-	fresh := n.addCounter(old.account(), old.Identity().Device)
+	fresh := old.successor()
 	fresh.visit()
 	n.Pass(time.Hour)
 	customer.sync()
@@ -145,7 +145,7 @@ func TestANewPhoneRefundsWhatItTookItselfWhateverThePayersClockSays(t *testing.T
 	n := newNetwork(t)
 	old, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
 	n.Pass(time.Hour)
-	fresh := n.addCounter(old.account(), old.Identity().Device)
+	fresh := old.successor()
 	fresh.visit()
 	n.Pass(time.Minute)
 	config := n.config()
@@ -190,7 +190,7 @@ func TestANewPhoneDoesNotTakeAnOldPaymentUnderALaterGrantForNew(t *testing.T) {
 		sale := old.show(receipt)
 		fixture.Must(twin.Receive(fixture.Must(old.Pay(device.Refunding(sale.Received))).Receipt))
 		n.Pass(time.Hour)
-		fresh := n.addCounter(old.account(), old.Identity().Device)
+		fresh := old.successor()
 		fresh.visit()
 		n.Pass(time.Hour)
 
@@ -212,7 +212,7 @@ func TestANewPhoneDoesNotTakeAnOldPaymentUnderALaterGrantForNew(t *testing.T) {
 // changePhones has a shop's only device replaced, an hour from now and an hour before it returns.
 func changePhones(old counter) counter {
 	old.n.Pass(time.Hour)
-	fresh := old.n.addCounter(old.account(), old.Identity().Device)
+	fresh := old.successor()
 	fresh.visit()
 	old.n.Pass(time.Hour)
 	return fresh
@@ -318,7 +318,7 @@ func TestANewPhoneWarnsOfAnOldPaymentThatWasShownUnderAForgedGrant(t *testing.T)
 	require.EqualValues(t, 40_00, old.visit().Account.Balance)
 
 	n.Pass(time.Hour)
-	fresh := n.addCounter(old.account(), old.Identity().Device)
+	fresh := old.successor()
 	require.NoError(t, fresh.KeepAccount(n.Account(old.account()))) // as `device add` does
 	n.Pass(time.Hour)
 	r.Grant.Outcome.Epoch, r.Payment.Epoch, r.Grant.Outcome.Time = 1, 1, r.Payment.Entry.GrantedAt

@@ -27,7 +27,7 @@ func tillWithATable(t *testing.T) (dir string, payHalf func(request string) stri
 	open := func(storage device.Home) *device.Device {
 		id := device.Identity{Key: ledgertest.NewKey()}
 		id.Account, id.Device = c.Open(100_00, id.Key)
-		return fixture.Must(device.Create(storage, device.Config{Roster: c.Roster(), Now: c.Now, Light: true}, id))
+		return fixture.Must(device.Create(storage, device.Config{Roster: c.Roster(), Now: c.Now, Light: true, Window: 10}, id))
 	}
 	till, payer := open(folder.Open(dir)), open(new(device.Memory))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, charterName), fixture.Must(json.Marshal(c.Roster().Charter)), 0o600))

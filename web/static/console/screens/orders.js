@@ -5,8 +5,8 @@ import { download, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { qrCode } from "../../common/qr.js";
 import { chip, facts, list, notice, row, section } from "../../common/widgets.js";
-import { accountName, day, moment, money } from "../format.js";
-import { accountLink, action, empty, fileButton, go, table } from "../parts.js";
+import { day, moment, money, who } from "../format.js";
+import { accountLink, action, empty, fileButton, go, namesOf, table } from "../parts.js";
 import { refreshSession, session } from "../shell.js";
 import { t } from "../strings.js";
 
@@ -24,7 +24,7 @@ let shown;
 /** Fetches the papers, and draws the screen again whenever other stewards change one that `matters`. */
 async function watch(signal, matters = (_paper) => true) {
   const papers = await call("papers");
-  const gist = (all) => JSON.stringify(all.filter(matters).map(({ id, state, signedBy, partDone }) => [id, state, signedBy, partDone]));
+  const gist = (all) => JSON.stringify(all.filter(matters).map(({ id, state, signedBy, declinedBy, partDone }) => [id, state, signedBy, declinedBy, partDone]));
   shown = gist(papers);
   async function look() {
     const now = signal.aborted || acting || document.hidden ? undefined : await call("papers").then(gist, () => undefined);
@@ -36,18 +36,23 @@ async function watch(signal, matters = (_paper) => true) {
   return papers;
 }
 
-export const orders = (_, signal) => ({
-  title: t.menu.orders, tab: "orders",
-  body: watch(signal).then((papers) => [
-    !session.clerk && h("p", {}, words.about(session.bylaws.threshold)),
-    papers.length > 0 ? list([...papers.filter(isOpen), ...papers.filter((paper) => !isOpen(paper))].map(paperRow)) : empty(words.empty),
-    !session.clerk && h("div.buttons", {}, openFile()),
-  ]),
-});
+export const orders = (_, signal) => ({ title: t.menu.orders, tab: "orders", body: inbox(signal) });
 
-const paperRow = (paper) =>
+/** @param {AbortSignal} signal */
+async function inbox(signal) {
+  const papers = await watch(signal);
+  const names = await namesOf(papers.flatMap(({ says }) => says.flat().map(({ account }) => account)));
+  const rows = [...papers.filter(isOpen), ...papers.filter((paper) => !isOpen(paper))].map((paper) => paperRow(paper, paper.lost ? {} : names));
+  return [
+    !session.clerk && h("p", {}, words.about(session.bylaws.threshold)),
+    papers.length > 0 ? h("div.orders", {}, list(rows)) : empty(words.empty),
+    !session.clerk && h("div.buttons", {}, openFile()),
+  ];
+}
+
+const paperRow = (paper, names) =>
   row({
-    address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper).join("; "),
+    address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper, names).join("; "),
     detail: paper.by && words.proposedBy(paper.by), end: paper.state === "draft" ? chip("info", "pen", words.states.draft) : stateChip(paper),
   });
 
@@ -62,8 +67,7 @@ function stateChip({ state, signedByMe, withdrawnByMe, doneBefore, actions }) {
 
 /** A paper's sentences, with the members' names where they are known. */
 function describe({ says }, names = {}) {
-  const who = (account) => (names[account] ? `${names[account].name} (${account})` : accountName(account));
-  const phrase = ({ text, account, amount, date }) => (account ? who(account) : amount ? money(amount) : date ? day(date) : text);
+  const phrase = ({ text, account, amount, date }) => (account ? who(account, names) : amount ? money(amount) : date ? day(date) : text);
   return says.map((phrases) => phrases.map(phrase).join("").replace(/^./, (first) => first.toUpperCase()));
 }
 
@@ -118,11 +122,11 @@ const step = (label, method, id, style = "", more = {}) => action(label, async (
 }, style);
 
 function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, awaited, invites }, namesakes) {
-  const approve = (label) => h("div.buttons", {}, step(label, "approve", id, ".primary", { namesakes }));
+  const approve = (label, ...others) => h("div.buttons", {}, step(label, "approve", id, ".primary", { namesakes }), others);
   if (withdrawnByMe) return notice("info", words.youWithdrew);
   if (missing === 0) return approve(words.submit);
   if (state === "draft") return approve(session.clerk || (missing === 1 && !signedByMe && !awaited) ? words.signAndSubmit : words.propose);
-  if (!signedByMe || unsent) return approve(words.approve);
+  if (!signedByMe || unsent) return approve(words.approve, !signedByMe && state === "waiting" && step(words.decline, "withdraw", id));
   return notice("info", awaited?.length === missing ? words.countersign(awaited.join(", ")) : words.lacks(missing), invites && words.comeBack);
 }
 
@@ -145,8 +149,9 @@ function details(tables, { state }, names) {
 }
 
 function signatures(paper) {
-  const { id, signedBy, canWithdraw, bylaws, awaited = [] } = paper;
-  const state = (name) => (signedBy.includes(name) ? chip("good", "check", words.signed) : chip("info", "clock", words.notSigned));
+  const { id, signedBy, canWithdraw, bylaws, awaited = [], declinedBy = [] } = paper;
+  const unsigned = (name) => (declinedBy.includes(name) ? chip("bad", "cross", words.states.declined) : chip("info", "clock", words.notSigned));
+  const state = (name) => (signedBy.includes(name) ? chip("good", "check", words.signed) : unsigned(name));
   return section(words.signatures,
     facts(...bylaws.stewards.map(({ name }) => [name, state(name)]), ...awaited.map((name) => [words.newSteward(name), state()])),
     h("p.small.soft", {}, words.signedOf(signedBy.length, bylaws.threshold)),
