@@ -264,7 +264,7 @@ func TestLong_HistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
 	ada.See("Apples")
 	ada.Inspect("history")
 	csv := ada.phone.Download(func() { ada.Press("Export") })
-	if !strings.Contains(csv, "Tom Reed,45.00,Fence mending,") || !strings.Contains(csv, "saved,"+ferry.String()+",,Osier Ferry,-3.20,Crossing,") || strings.Count(csv, "\n") != 5 {
+	if !strings.Contains(csv, "Tom Reed,45.00,Fence mending,") || !strings.Contains(csv, "Payment made,On its way,"+ferry.String()+",,Osier Ferry,-3.20,Crossing,") || strings.Count(csv, "\n") != 5 {
 		t.Errorf("with no signal, the spreadsheet is\n%s", csv)
 	}
 	ada.Press("Tom Reed")

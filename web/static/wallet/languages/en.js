@@ -485,7 +485,7 @@ export default {
     badText: "That text is too long, or has unusual characters. Make it shorter and simpler.",
     notRequest: "That is not a request from this cooperative. Ask them to press Get paid.",
     alreadyPaid: "You have already paid this request. To pay any more, ask for a new one.",
-    notItsRefund: "Only one of your devices can refund this payment: the one that asked for it, or else your oldest. If that one is gone, check that it was not refunded, and pay it back with Pay.",
+    notItsRefund: "Only one of your devices can refund this payment: the one that asked for it, or else your oldest. If that one is gone, check that it was not refunded, and pay it back as a new payment.",
     historyLacks: "This device may have paid this already, and part of its history is missing. Find signal, and try again.",
     bounced: "There was no account with that number, so the payment went back to the payer. Check the number before it is paid again.",
     noReceipt: "This receipt cannot be shown again. The payment still reaches them, so do not pay twice.",

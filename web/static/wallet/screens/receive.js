@@ -179,7 +179,7 @@ function lookOf({ outcome, again, parts }) {
 function figuresOf({ outcome, amount, price, from, name, time, unproven, doubt, parts }) {
   const payer = h("p.soft", {}, `${t.receive.from(unproven ? from : nameOf(from, name))} · ${moment(time)}`);
   if (outcome === "not_new") return [h("p.figure", {}, money(amount)), payer];
-  if (price) return [h("p.figure", {}, t.receive.ofPrice(money(amount), money(price))), payer];
+  if (price) return [h("p.figure.two", {}, t.receive.ofPrice(money(amount), money(price))), payer];
   if (!parts) return [h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), payer];
   const sum = t.receive.parts.sum(money(amount), money(parts.paid), money(parts.asked), parts.parts);
   return [h("p.figure", {}, parts.due > 0 ? money(parts.due) : money(amount, "+")), h("p.soft", {}, sum)];
