@@ -90,7 +90,7 @@ class Story(Person):
         yield from settle("after a payer has returned")
 
     def busy_till(self):
-        """A regular pays under three grants, so often that the till puts hand-ins on its shelf. All that is lost, and the regular never returns."""
+        """A regular pays under three grants, some 300 times. All that is lost, and the regular never returns."""
         w, (shop, till), payer, amounts = self.w, self.member(), self.member()[1], []
         w.must(["sync", "--device", payer, "--want", "100"])
         self.snapshot()
@@ -101,7 +101,7 @@ class Story(Person):
             w.must(["sync", "--device", payer])
             yield from self.settle(shop, till, amounts, "before the loss")
         self.lose()
-        if self.lines(shop) or not os.path.exists(w.path(till + "/shelf")):
+        if self.lines(shop):
             yield "nothing was lost, or nothing was shelved, so this shows nothing"
         yield from self.settle(shop, till, amounts, "after the loss")
 

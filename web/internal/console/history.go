@@ -3,7 +3,7 @@ package console
 import (
 	"context"
 
-	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -48,8 +48,8 @@ func (s Steward) History(ctx context.Context, at Place) (History, error) {
 		}
 		if line.Name = view.Names[line.Other]; entry.Device == 0 {
 			line.Note = entry.Ref
-		} else if !device.NamesTill(entry.Ref) {
-			line.Note, _ = device.SplitTill(entry.Ref)
+		} else if !sales.NamesTill(entry.Ref) {
+			line.Note, _ = sales.SplitTill(entry.Ref)
 		}
 		page.Lines = append(page.Lines, line)
 	}
