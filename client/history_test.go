@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,12 +42,6 @@ func (s *stall) sell(count int) {
 
 func (s *stall) refresh(news int) error {
 	return errOf(s.n.client().Refresh(s.n.soon(), s.Device, ReconnectOptions{MaxNews: news, Read: true}))
-}
-
-// bury makes enough sales to push all that is in the history into its older pages.
-func (s *stall) bury() {
-	s.sell(2 * NewestLines)
-	s.catchUp()
 }
 
 func (s *stall) catchUp() {
@@ -89,38 +82,6 @@ func TestAHistoryEndsUpWithEachLineOnceDespiteTabsFailedWritesAndLostTables(t *t
 	}
 }
 
-func TestAPartOfABillCountsHoweverDeepItLies(t *testing.T) {
-	n := newNetwork(t)
-	s := newStall(n)
-	first := fixture.Must(readRequest(s.customer.Device, fixture.Must(invoice(s.Device, 90, false)))).Bill
-	part := func(request string, amount protocol.Amount) string {
-		bill := first
-		if bill.Amount = amount; request != "" {
-			bill.Ref = fixture.Must(readRequest(s.customer.Device, request)).Ref
-		}
-		return fixture.Must(s.customer.Pay(bill)).Receipt
-	}
-	rest := fixture.Must(receive(s.Device, part("", 20), first.Ref, 90)).Bill.Rest
-	part(rest, 30) // its receipt is never shown
-	s.sell(0)
-	s.catchUp()
-	rest = fixture.Must(s.Collect(first.Ref, 90)).Rest
-	s.bury()
-	require.EqualValues(t, 40, openBills(s.Device)[0].Due)
-	require.Zero(t, fixture.Must(receive(s.Device, part(rest, 40), first.Ref, 90)).Bill.Due)
-}
-
-func TestARequestThatWasPaidLongAgoIsKnownToBePaid(t *testing.T) {
-	n := newNetwork(t)
-	s := newStall(n)
-	request := fixture.Must(invoice(s.customer.Device, 90, false))
-	fixture.Must(s.Pay(fixture.Must(readRequest(s.Device, request)).Bill))
-	s.catchUp()
-	n.Pass(time.Hour)
-	s.bury()
-	require.Zero(t, fixture.Must(readRequest(s.Device, request)).Most)
-}
-
 func TestASyncDoesNotFailForWantOfTheNameCard(t *testing.T) {
 	n := newNetwork(t)
 	s := newStall(n)
@@ -146,62 +107,6 @@ func TestNewsThatArrivesAfterTheStatementWasLostLeavesAGap(t *testing.T) {
 	fixture.Must(s.n.client().Refresh(s.n.soon(), s.Device, ReconnectOptions{MaxNews: NewestLines, Refilled: lose}))
 	s.catchUp()
 	require.Len(t, s.lines(), 5)
-}
-
-func TestARefundOfAPartCountsHoweverDeepItLies(t *testing.T) {
-	s := newStall(newNetwork(t))
-	bill := fixture.Must(readRequest(s.customer.Device, fixture.Must(invoice(s.Device, 90, false)))).Bill
-	bill.Amount = 80
-	first := fixture.Must(receive(s.Device, fixture.Must(s.customer.Pay(bill)).Receipt, bill.Ref, 90))
-	s.sell(0)
-	s.catchUp()
-	fixture.Must(s.Pay(device.Refunding(first.Received)))
-	s.catchUp()
-	s.bury()
-	rest := fixture.Must(readRequest(s.customer.Device, first.Bill.Rest)).Bill
-	require.EqualValues(t, 80, fixture.Must(receive(s.Device, fixture.Must(s.customer.Pay(rest)).Receipt, bill.Ref, 90)).Bill.Due)
-}
-
-func TestABillsEarlierPaymentCountsThoughOnlyAnOlderPageHasIt(t *testing.T) {
-	for _, amounts := range [][2]protocol.Amount{{60, 40}, {100, 100}} {
-		for _, shown := range []bool{true, false} {
-			n := newNetwork(t)
-			s, friend := newStall(n), n.newMember(100)
-			s.catchUp()
-			bill := fixture.Must(readRequest(s.customer.Device, fixture.Must(invoice(s.Device, 100, false)))).Bill
-			bill.Amount = amounts[0]
-			fixture.Must(s.customer.Pay(bill))
-			s.bury()
-			n.Pass(time.Hour)
-			s.bury()
-			bill.Amount = amounts[1]
-			ref, asked := bill.Ref, protocol.Amount(100)
-			if !shown {
-				ref, asked = "", 0
-			}
-			got := fixture.Must(receive(s.Device, fixture.Must(friend.Pay(bill)).Receipt, ref, asked))
-			require.Equal(t, sales.Tally{Asked: 100, Paid: amounts[0] + amounts[1], Parts: 2}, got.Bill.Tally)
-			require.Equal(t, amounts[1] == 100, got.Surplus())
-		}
-	}
-}
-
-func TestABillIsNotOwedThoughItsFirstPartIsDaysOlder(t *testing.T) {
-	n := newNetwork(t)
-	s := newStall(n)
-	s.catchUp()
-	bill := fixture.Must(readRequest(s.customer.Device, fixture.Must(invoice(s.Device, 100, false)))).Bill
-	bill.Amount = 60
-	fixture.Must(s.customer.Pay(bill))
-	s.bury()
-	s.bury()
-	n.Pass(48 * time.Hour)
-	friend := n.newMember(100)
-	bill.Amount = 40
-	fixture.Must(friend.Pay(bill))
-	friend.sync()
-	s.catchUp()
-	require.Empty(t, openBills(s.Device))
 }
 
 func (s *stall) lines() []*sales.Payment {

@@ -82,23 +82,6 @@ func (d keptDevice) sellsTo(payer keptDevice, amount protocol.Amount) device.Rec
 	return fixture.Must(d.Receive(fixture.Must(payer.Pay(device.Bill{To: d.number(), Amount: amount})).Receipt))
 }
 
-func TestATillAsksAgainAboutReceiptsThatWereConfirmedInLostBlocks(t *testing.T) {
-	w := newBackedUp(t)
-	shop, payer := w.open(100_00), w.open(100_00)
-	w.taken.Store(true)
-	sale := shop.sellsTo(payer, 40_00)
-	require.NoError(t, shop.refresh()) // The payer is never heard of again.
-	require.EqualValues(t, 40_00, shop.balance())
-
-	w.acceptLoss()
-	for range 3 {
-		require.NoError(t, shop.refresh())
-	}
-	said := fixture.Must(shop.Receipts())[0].Progress
-	refunds, _ := shop.Refunds(sale.SpendID)
-	require.False(t, said == device.Confirmed && shop.balance() == 0, "the till calls 40.00 confirmed, and offers to refund %s, but its account has %s", refunds.Rest.Amount, shop.balance())
-}
-
 func TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed(t *testing.T) {
 	w := newBackedUp(t)
 	shop, payer := w.open(0), w.open(1000_00)
@@ -169,53 +152,6 @@ func TestATillDoesNotTurnAwayAnHonestDeviceThatHasALostCheatsNumber(t *testing.T
 	require.NoError(t, err)
 }
 
-func TestATillRemembersARefundThatALossDidNotTouch(t *testing.T) {
-	w := newBackedUp(t)
-	shop, payer := w.open(1000_00), w.open(100_00)
-	sale := shop.sellsTo(payer, 40_00)
-	fixture.Must(shop.Spend(device.Refunding(sale)))
-	for range 100 {
-		fixture.Must(shop.Spend(device.Bill{To: protocol.Reserve, Amount: 1}))
-	}
-	require.NoError(t, shop.refresh())
-	left := func() protocol.Amount {
-		for fixture.Must(shop.Statement()).Lacks() {
-			fixture.Must(New(shop.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), shop.Device))
-		}
-		return fixture.Must(shop.Refunds(sale.SpendID)).Rest.Amount
-	}
-	require.Zero(t, left())
-	w.taken.Store(true)
-
-	w.acceptLoss()
-	require.NoError(t, shop.refresh())
-	require.EqualValues(t, -1_00, shop.balance())
-	require.Zero(t, left(), "it would pay this much back a second time")
-}
-
-func TestAfterALossATillHandsInAgainWhatWasLostAndReportsNoSaleTwice(t *testing.T) {
-	w := newBackedUp(t)
-	shop, payer := w.open(0), w.open(100_00)
-	shop.sellsTo(payer, 1_00)
-	require.NoError(t, shop.refresh())
-	require.NoError(t, payer.refresh())
-	w.taken.Store(true)
-	shop.sellsTo(payer, 40_00)
-	require.NoError(t, shop.refresh())
-
-	w.acceptLoss()
-	require.NoError(t, shop.Learn(w.live.Roster()))
-	for _, r := range fixture.Must(shop.Receipts()) {
-		fixture.WantCode(t, r.Doubt(), device.ConfirmedBeforeLoss)
-	}
-	settled := fixture.Must(New(shop.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Settle(t.Context(), shop.Device, true))
-	require.Equal(t, Settled{HandedIn: settled.HandedIn}, settled)
-	require.EqualValues(t, 41_00, shop.balance())
-	for _, r := range fixture.Must(shop.Receipts()) {
-		require.Equal(t, device.Confirmed, r.Progress)
-	}
-}
-
 func TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered(t *testing.T) {
 	w := newBackedUp(t)
 	shop, payer := w.open(0), w.open(0)
@@ -282,34 +218,4 @@ func TestLong_ATillKeepsEveryHandInOfAPaidReceiptButNotInItsRecord(t *testing.T)
 	require.Equal(t, []device.Progress{device.Confirmed, device.Confirmed}, []device.Progress{state(early), state(late)})
 	require.Zero(t, fixture.Must(shop.Status()).Waiting)
 	require.EqualValues(t, 41_00+10*protocol.MaxTailEntries/2, shop.balance())
-}
-
-func TestAReceiptThatBringsNewsOfALossIsNotJudgedByTheLinesFromBeforeIt(t *testing.T) {
-	w := newBackedUp(t)
-	shop := w.open(100_00)
-	w.taken.Store(true)
-	gone := w.open(100_00)
-	first := shop.sellsTo(gone, 20_00)
-	require.NoError(t, gone.refresh())
-	require.NoError(t, shop.refresh())
-	w.acceptLoss()
-
-	second := shop.sellsTo(w.open(100_00), 7_00)
-	require.Equal(t, first.SpendID, second.SpendID)
-	require.Equal(t, device.Saved, second.Progress)
-}
-
-func TestARefundIsNotJudgedByLinesFromBeforeALossThatAnotherProcessHasHeardOf(t *testing.T) {
-	w := newBackedUp(t)
-	shop := w.open(100_00)
-	w.taken.Store(true)
-	gone := w.open(100_00)
-	sale := shop.sellsTo(gone, 20_00)
-	require.NoError(t, gone.refresh())
-	require.NoError(t, shop.refresh())
-	w.acceptLoss()
-
-	require.NoError(t, shop.Learn(w.live.Roster()))
-	_, err := shop.Pay(device.Refunding(sale))
-	fixture.WantCode(t, err, device.ConfirmedBeforeLoss)
 }

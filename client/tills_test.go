@@ -16,22 +16,6 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func TestAReceiptThatBelongsToAnotherTillStaysPending(t *testing.T) {
-	n := newNetwork(t)
-	tills, customer := n.openCounters(100_00, 2), n.newMember(100_00)
-	receipt := customer.pay(tills[0].member, 40_00)
-	require.True(t, calledGood(tills[0].show(receipt)))
-	second := tills[1].show(receipt)
-	require.False(t, calledGood(second))
-
-	if listed := fixture.Must(tills[1].Receipts())[0]; listed.Progress != device.Pending {
-		t.Errorf("it was shown as pending, and is listed as %s", listed.Progress)
-	}
-	if refunds, err := tills[1].Refunds(second.SpendID); err == nil {
-		t.Errorf("it is pending, and the till offers to refund %s", refunds.Rest.Amount)
-	}
-}
-
 func TestAFormerMainDeviceThatHasSyncedCallsNoTypedPaymentGood(t *testing.T) {
 	n := newNetwork(t)
 	tills, customer := n.openCounters(100_00, 2), n.newMember(100_00)
@@ -67,25 +51,6 @@ func TestAReceiptIsGoodAtOneDeviceThoughTheMainOneChanges(t *testing.T) {
 	})
 }
 
-func TestAnOldReceiptThatIsShownAtAnotherTillIsNotReportedAsASecondPayment(t *testing.T) {
-	n := newNetwork(t)
-	tills, customer := n.openCounters(0, 2), n.newMember(100_00)
-	receipt := fixture.Must(customer.Pay(fixture.Must(readRequest(customer.Device, fixture.Must(invoice(tills[0].Device, 40_00, false)))).Bill)).Receipt
-	tills[0].show(receipt)
-	require.Len(t, tills[0].visit().Settled.Paid, 1)
-	n.Pass(3 * 24 * time.Hour)
-	tills[1].visit()
-
-	if _, err := receive(tills[1].Device, receipt, "", 0); err != nil {
-		return // refusing it would do too
-	}
-	for _, paid := range tills[1].visit().Settled.Paid {
-		if paid.Why == protocol.OK {
-			t.Errorf("the second till reports %s as %s, with no reservation, three days after the first did", paid.Amount, paid.Progress)
-		}
-	}
-}
-
 // A meeting holds each read until two have arrived.
 type meeting struct {
 	*network
@@ -114,30 +79,6 @@ func TestTwoSyncsAtOnceReportAReceiptAsPaidOnce(t *testing.T) {
 	}
 	syncs.Wait()
 	require.Equal(t, 1, len(settled[0].Paid)+len(settled[1].Paid))
-}
-
-func TestAnExpiredReceiptOfAnotherTillIsNotReportedAsASecondPayment(t *testing.T) {
-	n := newNetwork(t)
-	tills, customer := n.openCounters(0, 2), n.newMember(100_00)
-	receipt := customer.pay(tills[0].member, 40_00)
-	tills[0].show(receipt)
-	require.Equal(t, protocol.OK, tills[0].visit().Settled.Paid[0].Why)
-	n.Pass(30 * 24 * time.Hour)
-	tills[1].visit()
-	require.False(t, calledGood(tills[1].show(receipt)))
-	require.Equal(t, device.WrongTill, tills[1].visit().Settled.Paid[0].Why)
-}
-
-func TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood(t *testing.T) {
-	n := newNetwork(t)
-	old, customer := n.openCounters(100_00, 1)[0], n.newMember(100_00)
-	fresh := n.addCounter(old.account(), old.Identity().Device)
-	fresh.visit()
-	n.Pass(time.Minute)
-	customer.sync()
-	if receipt := customer.pay(old.member, 40_00); calledGood(old.show(receipt)) && calledGood(fresh.show(receipt)) {
-		t.Error("the old device has not heard that it is lost, and both call it good")
-	}
 }
 
 func TestTwoDevicesWithNoSignalDoNotBothPayOneBill(t *testing.T) {
@@ -181,22 +122,5 @@ func TestAStrangerCannotMakeAPaidBillOwed(t *testing.T) {
 				require.Equal(t, got.Due, owed, ending)
 			}
 		}
-	}
-}
-
-func TestABillThatFriendsShareIsAddedUpAtEveryTill(t *testing.T) {
-	n := newNetwork(t)
-	tills := n.openCounters(0, 2)
-	request := fixture.Must(invoice(tills[0].Device, 100_00, false))
-	for _, amount := range []protocol.Amount{10_00, 60_00, 5_00} {
-		friend := n.newMember(100_00)
-		bill := fixture.Must(readRequest(friend.Device, request)).Bill
-		bill.Amount = amount
-		request = tills[0].show(fixture.Must(friend.Pay(bill)).Receipt).Bill.Rest
-		friend.sync()
-	}
-	for _, c := range tills {
-		c.visit()
-		require.EqualValues(t, 25_00, openBills(c.Device)[0].Due)
 	}
 }

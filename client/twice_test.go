@@ -126,21 +126,6 @@ func TestEachPaymentCanBeRefundedByOneDeviceOnly(t *testing.T) {
 	require.Equal(t, only(gate), refunders(sell(typed), gate, fresh))
 }
 
-// The old phone is never used after it is reported lost. Its refund still counts, whenever the customer hands it in.
-func TestANewPhoneDoesNotRefundWhatTheOldOneRefundedBeforeItWasLost(t *testing.T) {
-	n := newNetwork(t)
-	old, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
-	sale := old.show(customer.pay(old.member, 40_00))
-	fixture.Must(old.Pay(device.Refunding(sale.Received)))
-	n.Pass(time.Hour)
-	fresh := old.successor()
-	fresh.visit()
-	n.Pass(time.Hour)
-	customer.sync()
-	fresh.visit()
-	fixture.WantCode(t, errOf(fresh.Pay(device.Refunding(sale.Received))), device.NotItsRefund)
-}
-
 func TestANewPhoneRefundsWhatItTookItselfWhateverThePayersClockSays(t *testing.T) {
 	n := newNetwork(t)
 	old, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)

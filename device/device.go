@@ -135,6 +135,11 @@ func (d *Device) do(operation func() error) error {
 	if d.unreadable != nil {
 		return d.unreadable
 	}
+	if d.rewrite { // The last operation had no room to upgrade the device, and this one must not seem to fail and be saved later.
+		if err := d.upgrade(); err != nil {
+			return err
+		}
+	}
 	d.tick(protocol.TimeOf(d.config.Now()), d.config.Uptime())
 	refusal := operation()
 	if err := d.save(); err != nil {

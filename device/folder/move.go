@@ -21,10 +21,14 @@ const movedName = "log.moved"
 // Move takes the device in one folder to another, which may be on another disk, with some further files. It disables
 // the old folder before it enables the new one, so the two never both pay. If it is cut off, it can be repeated.
 func Move(from, to string, config device.Config, files ...string) error {
-	old, fresh := Open(from), Open(to)
+	return Open(from).move(Open(to), config, files)
+}
+
+func (s *Storage) move(fresh *Storage, config device.Config, files []string) error {
+	from, to := s.dir, fresh.dir
 	files = append(files, TableName)
-	if old.has(logName) {
-		if err := old.copyTo(fresh, config, files); err != nil {
+	if s.has(logName) {
+		if err := s.copyTo(fresh, config, files); err != nil {
 			return err
 		}
 	}
@@ -33,7 +37,7 @@ func Move(from, to string, config device.Config, files ...string) error {
 		return protocol.Errorf(device.NoDevice, "there is no device in %s", from)
 	}
 	if got, _ := os.ReadFile(filepath.Join(to, movedName)); bytes.Equal(got, want) {
-		if err := old.disk.Sync(); err != nil { // or a power cut could bring its log back
+		if err := s.disk.Sync(); err != nil { // or a power cut could bring its log back
 			return err
 		} else if err := cmp.Or(fresh.disk.Rename(movedName, logName), fresh.disk.Sync()); err != nil {
 			return err

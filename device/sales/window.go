@@ -67,6 +67,11 @@ func (t *Table) forget(s *Sale) {
 		return // or the device could pay the same request again
 	} else if s.billed() && NamesTill(ref) && !t.judge(s).Hidden {
 		all = slices.Collect(t.billed(s.To, ref))
+		for _, part := range all { // this look does for all that are due
+			if t.expired(part.settledAt()) {
+				t.store.Delete(part.in(toForget, uint64(part.settledAt()), 0))
+			}
+		}
 		if open := t.openBill(s.To, ref, t.glance(s.To, ref)); open.Due+open.Excess > 0 {
 			return
 		}
