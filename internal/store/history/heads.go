@@ -11,6 +11,8 @@ const (
 	itemsPerHead = 4
 	// maxEarlierRuns is how far back a device's runs are followed before a seek in the database is quicker.
 	maxEarlierRuns = 8
+	// deviceBuckets bounds the memory for devices, whose numbers jump by millions after an accepted loss.
+	deviceBuckets = 1 << 22
 )
 
 // A head is what all the items of one posting share.
@@ -20,7 +22,7 @@ type head struct {
 	device            protocol.DeviceID
 	account, accounts protocol.AccountID
 	count             uint32
-	earlier           uint64 // the number of the device's run before this one, if that is known
+	earlier           uint64 // the number of the run before this one in its device's bucket, if that is known
 }
 
 func (p *row) head() head {
@@ -49,7 +51,7 @@ type heads struct {
 	size        uint64 // a power of two
 	first, last uint64 // the numbers that have been added
 	ring        []head
-	latest      []uint64 // by device, the number of its last run
+	latest      []uint64 // by bucket, the number of its last run
 }
 
 func newHeads(about int) heads { return heads{size: 1 << (bits.Len(uint(about)|1) - 1)} }
@@ -57,8 +59,9 @@ func newHeads(about int) heads { return heads{size: 1 << (bits.Len(uint(about)|1
 func (s *heads) add(number uint64, p *row) {
 	h := p.head()
 	if h.device != 0 {
-		s.latest = grown(s.latest, int(h.device)+1)
-		h.earlier, s.latest[h.device] = s.latest[h.device], number
+		bucket := h.device % deviceBuckets
+		s.latest = grown(s.latest, int(bucket)+1)
+		h.earlier, s.latest[bucket] = s.latest[bucket], number
 	}
 	if s.last = number; s.first == 0 {
 		s.first = number
@@ -79,8 +82,8 @@ func (s *heads) numbered(number uint64) *head {
 // miss the processor's cache, so each has a short loop of its own, in which the misses overlap.
 func (s *heads) find(searches []search) {
 	for i := range searches {
-		if f := &searches[i]; int(f.Device) < len(s.latest) {
-			f.number = s.latest[f.Device]
+		if f := &searches[i]; int(f.Device%deviceBuckets) < len(s.latest) {
+			f.number = s.latest[f.Device%deviceBuckets]
 		}
 	}
 	for i := range searches {

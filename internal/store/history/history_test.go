@@ -242,6 +242,23 @@ func confirmed(ids []protocol.SpendID) []protocol.SpendView {
 	return views
 }
 
+func TestDevicesWithFarApartNumbersAreToldApartInLittleMemory(t *testing.T) {
+	x, q := openIndex(t, vfs.NewMem(), DefaultGeneration), &protocol.Query{Height: 1, Account: 2}
+	defer x.Close()
+	var postings []protocol.Posting
+	for i := range 2 * maxEarlierRuns {
+		device, entries := protocol.DeviceID(7+i*deviceBuckets), []protocol.Entry{{To: 2, Amount: protocol.Amount(1 + i)}}
+		postings = append(postings, protocol.Posting{Height: 1, Account: 1, Accounts: 3, Run: protocol.NewSegment(device, 1, protocol.Hash{}, entries)})
+		q.Spends = append(q.Spends, protocol.SpendID{Device: device, Seq: 1})
+	}
+	views := confirmed(q.Spends)
+	require.NoError(t, errors.Join(x.Add(&protocol.Block{Height: 1}, postings), x.Tell(t.Context(), q, views)))
+	for i, view := range views {
+		require.EqualValues(t, 1+i, view.Line.Amount)
+	}
+	require.Less(t, len(x.heads.latest), 100)
+}
+
 func TestOnlyThePartiesToASpendAreToldOfItAndOnlyWithItsOwnHash(t *testing.T) {
 	sale, tooEarly := protocol.Entry{To: 2, Amount: 5, Ref: "eggs"}, protocol.Entry{To: 300, Amount: 6}
 	run := protocol.Posting{Height: 1, Account: 1, Accounts: 3, Run: protocol.NewSegment(7, 3, protocol.Hash{}, []protocol.Entry{sale, tooEarly})}
