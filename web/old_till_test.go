@@ -196,11 +196,10 @@ func (t *timedTill) round() {
 	t.note("history_ms", t.step(`() => hands.time(() => hands.go("history"), "section a.row")`))
 	t.note("search_ms", t.step(`(text) => hands.time(() => hands.search(text), "a.row")`, t.sought()))
 
-	id := fmt.Sprint("round-", len(t.times["open_ms"]))
 	request, asking := t.run("request", "5")
 	request = strings.Fields(request[strings.Index(request, "payto"):])[0]
 	_, judging := t.run("receive", fixture.Must(t.payer().Pay(fixture.Must(device.ParseInvoice(t.ledger.Founding.Ledger, request)))).Receipt, "--request", request)
-	_, paying := t.run("pay", fixture.Must(payers[0].Invoice(1_00)), "--id", id)
+	_, paying := t.run("pay", fixture.Must(payers[0].Invoice(1_00)))
 	t.note("command_sale_ms", asking+judging)
 	t.note("command_pay_ms", paying)
 }

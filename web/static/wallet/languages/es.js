@@ -484,7 +484,7 @@ export default {
     badText: "Ese texto es demasiado largo o tiene caracteres raros. Hazlo más corto y sencillo.",
     notRequest: "Eso no es un código de cobro de esta cooperativa. Pide que pulsen Cobrar.",
     alreadyPaid: "Ya has pagado este cobro. Para pagar más, pide un código nuevo.",
-    notItsRefund: "Solo uno de tus dispositivos puede devolver este pago: el que lo cobró o, si no, el más antiguo. Si ya no lo tienes, comprueba que no se devolvió y reintégralo con Pagar.",
+    notItsRefund: "Solo uno de tus dispositivos puede devolver este pago: el que lo cobró o, si no, el más antiguo. Si ya no lo tienes, comprueba que no se devolvió y reintégralo con un pago nuevo.",
     historyLacks: "Puede que este dispositivo ya lo haya pagado, y le falta parte del historial. Busca señal y vuelve a intentarlo.",
     bounced: "No había ninguna cuenta con ese número, así que el pago volvió a quien lo hizo. Revisa el número antes de repetirlo.",
     noReceipt: "Este recibo no se puede volver a mostrar. El pago llegará igualmente, así que no pagues dos veces.",
