@@ -69,7 +69,10 @@ func ageTill(b *testing.B, days int) *agedTill {
 	t.me = protocol.Result{Account: id.Account, Device: id.Device}
 	till := fixture.Must(device.Create(home, device.Config{Roster: t.ledger.Founding, Now: now}, id))
 	link := client.New(t.ledger.Founding, clienttest.Nodes{Committee: t.ledger}, client.Options{})
-	pattern := fixture.Must(device.ParseReceipt(fixture.Must(t.payer().Pay(device.Bill{To: id.Account, Amount: 1})).Receipt))
+	var pattern *protocol.Receipt
+	for payer, n := t.payer(), 0; n < 4; n++ { // so each receipt carries three earlier payments
+		pattern = fixture.Must(device.ParseReceipt(fixture.Must(payer.Pay(device.Bill{To: id.Account, Amount: 10_00, Ref: t.ref(1, 10_00)})).Receipt))
+	}
 	tips := make([]uint64, 3*membership)
 	for sync := range days * syncsADay {
 		fixture.Must(link.Refresh(b.Context(), till, client.ReconnectOptions{Till: true, Read: true}))
@@ -104,7 +107,7 @@ func (t *agedTill) trade(table *sales.Table, receipt protocol.Receipt, tips []ui
 		if n%scansOneIn == 0 {
 			grant := receipt.Grant.Result.Standing
 			receipt.Payment.Device, receipt.Payment.Seq, receipt.Payment.Entry = line.Device, line.Seq, line.Entry()
-			grant.Account, grant.Name, grant.Tip = line.From, news.Names[line.From], line.Seq-1
+			grant.Account, grant.Name, grant.Tip, receipt.Payment.Since = line.From, news.Names[line.From], line.Seq-1, line.Seq-1
 			table.Ask(line.To, line.Ref, amount, "")
 			taken := fixture.Must(table.Take(sales.Checked{Receipt: &receipt}, &sales.Counter{Ref: line.Ref, Amount: amount}))
 			require.NoError(t.b, taken.Doubt())

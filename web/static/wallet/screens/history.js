@@ -49,14 +49,17 @@ async function gather(asked, goOn) {
 
 export function history(_, signal) {
   if (lastList !== "history" || !search.place) search = searchFor(search.text);
-  const [found, end] = [h("div.stack"), h("div.stack", { role: "status" })];
-  let drawn;
+  const [found, end] = [h("div.stack.maybe-empty"), h("div.stack.maybe-empty", { role: "status" })];
+  const drawn = new Map();
+  /** A part that has not changed stays, and so keeps the keyboard's focus. */
+  function draw(part, facts, body) {
+    if (drawn.get(part) !== JSON.stringify(facts)) fill(part, body());
+    drawn.set(part, JSON.stringify(facts));
+  }
   function show(results) {
-    search.results = results;
-    const facts = JSON.stringify([results.payments, state.names, state.historyLacks, state.historyBehind]);
-    if (facts !== drawn) found.hidden = !fill(found, whatIsMissing(), rows(results.payments)).firstChild;
-    drawn = facts;
-    fill(end, ending(results, showMore));
+    const { payments, next, searching, unreached } = (search.results = results);
+    draw(found, [payments, state.names, state.historyLacks, state.historyBehind], () => [whatIsMissing(), rows(payments)]);
+    draw(end, [!payments.length, search.text && [search.text, next], !next, searching, unreached], () => ending(results, showMore));
   }
   async function ask() {
     const asked = search;
