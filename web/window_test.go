@@ -35,7 +35,8 @@ func TestLong_ANewTillOfAnOldAccountSellsAtOnceAndSearchesOnWithSignal(t *testin
 	c.Heartbeat()
 
 	site := browsertest.NewStandIn(t, c.Founding, clienttest.Nodes{Committee: c}, nil)
-	stall := &member{t: t, Page: browsertest.NewBrowser(t).Open(site.Origin + "/#restore/" + sheet.Text())}
+	stall := &member{t: t, phone: browsertest.NewBrowser(t)}
+	stall.Page = stall.phone.Open(site.Origin + "/#restore/" + sheet.Text())
 	stall.Press("Start", "Get paid", "8", "Show my request")
 	stall.paste(fixture.Must(market.payer().Pay(fixture.Must(device.ParseInvoice(c.Founding.Ledger, stall.shownCode())))).Receipt)
 	stall.See("This payment is good")

@@ -30,12 +30,13 @@ export function home() {
     watch: () => [state, daysLeft()],
     body: [
       doubtsDate() && notice("warn", dateAdvice()),
+      state.unreadable && notice("bad", state.unreadable === "not_saved" ? t.problems.noRoomToUpdate : explain(state.unreadable)),
       stoppage(),
       state.dropped && link("rejoin", "", t.rejoin.title),
       !isLost() && (state.receiveOnly ? staffPurse() : purse()),
       actions(),
       warnings(),
-      section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
+      !state.unreadable && section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
     ],
   };
 }
@@ -112,7 +113,6 @@ function warnings() {
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
   return [
     badNews(),
-    state.unreadable && notice("bad", state.unreadable === "not_saved" ? t.problems.noRoomToUpdate : explain(state.unreadable)),
     (state.mayHaveExpired || state.clockSlow) && notice("warn", t.problems.clock),
     expiring && notice("warn", t.problems.expiring(daysLeft())),
     owed > 0 && !isLost() && notice("warn", t.problems.owed(money(owed))),

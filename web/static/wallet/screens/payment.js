@@ -21,7 +21,8 @@ let justPaid; // this tab's last payment, with its receipt
 export const aboutPayment = (screen) => (id, signal) => {
   // The address changes a moment before the signal aborts, and the member may be on the way to another screen.
   const left = () => signal.aborted || location.hash.split("/").slice(1).join("/") !== id;
-  call("payment", { id }).then((p) => signal.aborted || present(screen, p), () => left() || go("history"));
+  const orListed = (error) => listed().find((p) => p.id === id) ?? Promise.reject(error);
+  call("payment", { id }).catch(orListed).then((p) => signal.aborted || present(screen, p), () => left() || go("history"));
   return { title: t.tabs.history };
 };
 
