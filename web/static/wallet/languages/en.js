@@ -118,7 +118,7 @@ export default {
     not_paid: (amount, name) => `Your payment of ${amount} did not reach ${name}.`,
     refused: (amount, name) => `The payment of ${amount} from ${name} will not arrive.`,
     unproven: (amount) => `The payment of ${amount} will not arrive. Its receipt does not prove who made it.`,
-    unreadable: "This device cannot read some of its records. Your money is not affected, but a note may be missing, a sale may be listed under the wrong day, or more may be owed on an old bill than is shown.",
+    unreadable: "This device cannot read some of its records. Your balance is not affected, but a note may be missing, or a receipt that is not confirmed yet. For a while, it cannot tell whether some receipts are new.",
     seen: "Got it",
     update: "A new version is ready.",
     outdated: "The cooperative uses a newer version of this wallet. You can go on paying from this device. Open the wallet with signal to update it.",

@@ -118,7 +118,7 @@ export default {
     not_paid: (amount, name) => `Tu pago de ${amount} no ha llegado a ${name}.`,
     refused: (amount, name) => `El pago de ${amount} de ${name} no va a llegar.`,
     unproven: (amount) => `El pago de ${amount} no va a llegar. Su recibo no demuestra quién lo hizo.`,
-    unreadable: "Este dispositivo no puede leer algunos de sus registros. Tu dinero no se ve afectado, pero puede faltar una nota, una venta puede figurar en otro día, o puede deberse más de lo que se muestra en un cobro antiguo.",
+    unreadable: "Este dispositivo no puede leer algunos de sus registros. Tu saldo no se ve afectado, pero puede faltar un concepto, o un recibo aún sin confirmar. Durante un tiempo, no podrá saber si algunos recibos son nuevos.",
     seen: "Entendido",
     update: "Hay una versión nueva.",
     outdated: "La cooperativa usa una versión más nueva de esta cartera. Puedes seguir pagando desde este dispositivo. Ábrela con señal para actualizarla.",
