@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/protocol"
@@ -28,7 +29,10 @@ func (r *Rig) certify() error {
 		return err
 	}
 	example := []int{2, 999}
-	template := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: example, Value: make([]byte, chainBytes)}}}
+	template := &x509.Certificate{
+		NotBefore: time.Now(), NotAfter: time.Now().AddDate(1, 0, 0),
+		ExtraExtensions: []pkix.Extension{{Id: example, Value: make([]byte, chainBytes)}},
+	}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return err
