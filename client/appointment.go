@@ -195,7 +195,10 @@ func (c *Client) stillWaits(ctx context.Context, a *Appointment) bool {
 	}
 	c.leave(a)
 	lag, settled := lagOf(&u.Account, asked), slices.ContainsFunc(u.Fates, func(f protocol.Fate) bool { return f != protocol.Unconfirmed })
-	if a.woken = !u.Rush; a.woken || lag > staleAfter || settled || len(u.Stopped.Barred)+len(u.Stopped.Lost) > 0 || !a.refill.suits(&u.Account, a.id.Device) {
+	if a.woken = !u.Rush; u.Rush && lag > staleAfter || !a.refill.suits(&u.Account, a.id.Device) {
+		a.refill = lastRefill{}
+		return false
+	} else if a.woken || settled || len(u.Stopped.Barred)+len(u.Stopped.Lost) > 0 {
 		return false
 	}
 	a.due = earlier(time.Now().Add(c.rushWait(time.Since(a.joined))-lag), a.latest)

@@ -218,12 +218,25 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 func TestABalanceFromARefillAfterTheReadCountsNoReceiptThatStillWaits(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o, rich := newOutage(n, time.Hour), n.newMember(1000)
+		o.wait = func(context.Context, Wait) (Advice, error) { return Advice{Word: ReadNow}, nil }
 		first := o.visit(nil)
 		rich.pay(o.shop, 500)
 		rich.sync()
 		o.beforeSync = func() { o.payer.sync() }
 		r := o.visit(first.Appointment)
 		require.Equal(t, []any{protocol.Amount(507), 1}, []any{r.Account.Balance, len(r.Settled.Paid)})
+	})
+}
+
+func TestAReturnThatLosesSignalGivesNoAccountFromBeforeItsRefill(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, time.Minute)
+		first := o.visit(nil)
+		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
+		o.beforeSync = func() { o.slow = true }
+		r, err := o.client().Reconnect(n.soon(), o.shop.Device, ReconnectOptions{Keeps: first.Appointment})
+		fixture.WantCode(t, err, protocol.Unavailable)
+		require.Equal(t, []any{true, 2, protocol.Amount(10)}, []any{r.Account == nil, len(r.Settled.Paid), *r.Synced.Balance})
 	})
 }
 

@@ -100,7 +100,10 @@ func (v *visit) lookAgain(ctx context.Context, c *Client, d *device.Device) (eno
 		return true, nil
 	}
 	v.lag = lagOf(v.account, asked)
-	return true, v.conclude(ctx, !v.refill.suits(v.account, status.Device))
+	if err = v.conclude(ctx, !v.refill.suits(v.account, status.Device)); v.account != nil && v.account.Height < c.Newest().Height && err != nil {
+		v.account = nil // It has been refilled since, and signal was lost before it could read again.
+	}
+	return true, err
 }
 
 func (v *visit) tellRefilled(synced Synced) {
