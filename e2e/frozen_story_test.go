@@ -255,6 +255,7 @@ func (h *history) handovers(shop p.AccountID) {
 	h.order(p.OK, p.Action{Kind: p.ChangeCommittee, Committee: stale})
 	h.order(p.BadCommittee, p.Action{Kind: p.ChangeCommittee, Committee: stale})
 	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Handover: h.coop.HandoversSince(0)[0].Encode()})
+	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Plan: &p.Plan{Base: p.Base{Height: 1, Time: 1, Outcome: p.Hash{1}, Ends: true}, Rank: 1, Tickets: []p.ShortHash{{1}}}})
 	beforeLoss := h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.DismissClerk}, h.now.Add(p.MaxOrderLife))
 	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Archives: []int{0, 1, 2}, Lead: 1000})
 	h.expect(p.Superseded, beforeLoss)

@@ -160,7 +160,7 @@ var ActionSpecs = []ActionSpec{{
 		return Sentence{"call off every change of the committee or the bylaws that has been drafted so far"}
 	},
 }, {
-	Kind: Recover, fields: []field{committeeField, archivesField, handoverField, leadField}, says: sayRecovery, lists: listCommittee,
+	Kind: Recover, fields: []field{committeeField, archivesField, planField, leadField}, says: sayRecovery, lists: listCommittee,
 }, {
 	Kind: SetLimits, fields: []field{limitsField}, says: sayLimits, lists: listLimits,
 }, {
@@ -220,12 +220,11 @@ type Action struct {
 	// Archives makes a recovery accept that confirmations may be lost. It names, by their places,
 	// 2f+1 or more nodes whose archives are all kept, whether or not they are intact.
 	Archives []int `json:"archives,omitzero"`
-	// Handover is the encoded handover that began the epoch which the recovery ends. It travels in the order because
-	// only Byzantine nodes may have it.
+	// Plan is the exact state that a recovery goes on from.
+	Plan *Plan `json:"plan,omitzero"`
+	// Handover and Lead mean nothing now. Archives hold orders to recover that have them, and no Plan.
 	Handover []byte `json:"handover,omitzero"`
-	// Lead is how far ahead the committee's clocks were. The recovery accepts blocks that are dated this much further
-	// into the future.
-	Lead Period `json:"lead,omitzero"`
+	Lead     Period `json:"lead,omitzero"`
 
 	Limits []NewLimit `json:"limits,omitzero"`
 	Levy   Levy       `json:"levy,omitzero"`
@@ -327,7 +326,6 @@ func nameField(a *Action, c *codec.Codec)        { walkText(c, &a.Name, MaxNameB
 func recoveryKeyField(a *Action, c *codec.Codec) { c.Fixed(a.Recovery[:]) }
 func receiveOnlyField(a *Action, c *codec.Codec) { c.Flag(&a.ReceiveOnly) }
 func archivesField(a *Action, c *codec.Codec)    { codec.List(c, &a.Archives, MaxNodes, walkNode) }
-func handoverField(a *Action, c *codec.Codec)    { c.Bytes(&a.Handover, MaxCommandBytes) }
 
 func leadField(a *Action, c *codec.Codec) {
 	codec.Number(c, &a.Lead)
@@ -447,19 +445,4 @@ func sayNewDevice(a *Action) Sentence {
 		s = append(s, ", and take device ", old, " out of use")
 	}
 	return s
-}
-
-func sayRecovery(a *Action) Sentence {
-	s := Sentence{"start the committee afresh as epoch ", a.Committee.Epoch}
-	if a.Lead > 0 {
-		s = append(s, ", with the ledger's time up to ", a.Lead, " ahead")
-	}
-	if len(a.Archives) == 0 {
-		return append(s, ", keeping every confirmation")
-	}
-	var names []string
-	for _, place := range a.Archives {
-		names = append(names, a.Committee.Nodes[place].Name)
-	}
-	return append(s, ", LOSING every confirmed payment that is in none of the archives of ", strings.Join(names, ", "))
 }

@@ -70,7 +70,12 @@ func listCommittee(a *Action) []Table {
 		{"Receipts are sealed to", m.SealKey},
 		{"Version of the rules", m.Rules},
 	}}
-	if a.Kind == Recover {
+	if a.Kind == Recover && a.Plan != nil {
+		settings.Rows = append(settings.Rows, []any{"Goes on from the outcome", a.Plan.Base.Outcome}, []any{"Its time, in milliseconds", int64(a.Plan.Base.Time)}, []any{"Rank", a.Plan.Rank})
+		for _, ticket := range a.Plan.Tickets {
+			settings.Rows = append(settings.Rows, []any{"A frozen node's ticket", ticket})
+		}
+	} else if a.Kind == Recover {
 		settings.Rows = append(settings.Rows, []any{"Hash of the handover that it follows", digest(a.Handover)})
 	}
 	return []Table{addresses, keys, stewards, settings}

@@ -135,8 +135,8 @@ func (o *Order) verify(ledger Hash, message []byte) error {
 		if err := a.Committee.Check(); err != nil {
 			return err
 		}
-		if len(a.Archives) > 0 && !a.Committee.isQuorum(a.Archives) {
-			return Errorf(BadCommittee, "a recovery keeps the archives of at least %d different nodes", a.Committee.Quorum())
+		if err := a.checkRecovery(); err != nil {
+			return err
 		}
 	}
 	if slices.ContainsFunc(slices.Concat(o.Submitted, o.Clearances), func(k Clearance) bool { return !k.Clears(ledger, o) }) {

@@ -436,7 +436,7 @@ func TestLong_TheConsoleSaysThatNodesHaveStoppedOnProofOfALoss(t *testing.T) {
 	d.See("0 of 7 nodes are working", "only once the stewards order a recovery")
 	d.Inspect("console-rolled-back")
 	say("recovering", 7)
-	d.See("Recovering", "carrying out an order to recover")
+	d.See("Recovering", "sign an order to recover")
 }
 
 func TestLong_StewardsChangeTheBylawsInTheConsole(t *testing.T) {

@@ -9,11 +9,10 @@ import time
 
 sys.dont_write_bytecode = True  # leave nothing beside the sources
 
-from run import NODES, PATIENCE, Person, World, keys, money, together
+from run import CHARTER, NODES, PATIENCE, Person, Stuck, World, keys, money, together
 
 STEWARDS = keys("ada", "ben")
 KEPT = [f"node{i}/data" for i in range(NODES)] + ["charter.json.handovers"]  # The stewards must not know of a lost handover, or the ledger cannot go on.
-USED = [f"node{i}/used-orders" for i in range(NODES)]  # A node refuses an order that is noted here, so only a whole disk that goes back takes one again.
 
 
 class Story(Person):
@@ -37,21 +36,26 @@ class Story(Person):
             self.w.start(i)
 
     def snapshot(self):
+        self.epoch = self.w.must(["committee", "show", *CHARTER])["epoch"]
         self.stop()
-        self.copy("", ".old", KEPT + USED)
+        self.copy("", ".old", KEPT)
         self.start()
         self.w.await_ready()
 
     def lose(self, again=False):
-        """All go back to the snapshots on purpose: each has the order before any starts. `again` gives them the last such order."""
+        """All go back to the snapshots on purpose, and are told so before any starts. `again` first tries the last such order."""
         self.stop()
-        self.copy(".old", "", KEPT + USED if again else KEPT)
-        if not again:
-            self.recovery = self.fresh("recover") + ".json"
-            self.w.must(["committee", "recover", "--accept-loss", "--draft", self.recovery, "--timeout", "2s", *STEWARDS])
+        self.copy(".old", "", KEPT)
         for i in range(NODES):
-            self.w.must(["recover", "--dir", f"node{i}", "--restored", self.recovery], program="tallyline-node")
+            self.w.must(["restored", "--dir", f"node{i}"], program="tallyline-node")
+            self.w.must(["freeze", "--dir", f"node{i}", str(self.epoch)], program="tallyline-node")
         self.start()
+        order = self.fresh("recover") + ".json"
+        self.w.must(["committee", "recover", "--accept-loss", "--draft", order, *STEWARDS])
+        if again and "error" not in (self.w.run(["order", "submit", self.recovery, "--timeout", "5s", *STEWARDS]) or {}):
+            raise Stuck("an order to recover was carried out a second time")
+        self.recovery = order
+        self.w.must(["order", "submit", order, *STEWARDS])
         self.w.await_ready()
         self.w.must(["overview", *STEWARDS])
 

@@ -355,6 +355,9 @@ An order that opens accounts needs --key too, to check their names, or else --na
 		if err != nil {
 			return nil, err
 		}
+		if file.orders[0].Action.Kind == protocol.Recover {
+			return submitRecovery(s, file.orders[0])
+		}
 		briefly, cancel := context.WithTimeout(s.ctx, steward.TimePatience)
 		if _, err := s.RecentWithin(briefly, s.orderPatience()); err == nil { // The stewards may have changed.
 			s.progressed()

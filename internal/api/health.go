@@ -21,7 +21,7 @@ const (
 	// Retired: a handover left it out of the committee. It only passes on
 	// handovers, so that devices find their way to the new committee.
 	Retired State = "retired"
-	// Recovering: it has the stewards' order to recover, and confirms nothing more in this epoch.
+	// Recovering: it is frozen, and confirms nothing until the stewards have recovered the committee.
 	Recovering State = "recovering"
 	// RolledBack: it has seen proof that the committee lost confirmed blocks, and waits for an order to recover.
 	RolledBack State = "rolled_back"
@@ -48,6 +48,8 @@ type Health struct {
 	Unconfirmed bool `json:"unconfirmed,omitzero"`
 	// Intact says that the archive has every block that this node has signed for. A recovery needs 2f+1 intact archives.
 	Intact bool `json:"intact"`
+	// Frozen is there while the node waits for an order to recover.
+	Frozen *protocol.Frozen `json:"frozen,omitempty"`
 	// Indexing says that it is building its index again. It may be Ready, but tells nobody of past payments, so it counts as one of the f faults.
 	Indexing bool `json:"indexing,omitzero"`
 	// Syncs counts those applied since this node started, through any node.

@@ -144,10 +144,10 @@ func TestALiarIsNamedWithoutFillingTheLog(t *testing.T) {
 func TestLong_ANodeThatReplaysItsArchiveShowsItsHeightAndDoesNotDespair(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
-	c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.recover(keepingAll)
 	c.awaitEpoch(1, 0, 1, 2, 3)
 	handovers := fixture.Must(os.ReadFile(c.Nodes[0].HandoversFile()))
-	c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.recover(keepingAll)
 	c.awaitEpoch(2, 0, 1, 2, 3)
 	require.NoError(t, m.sync(c.ctx))
 	c.await("a block of the last epoch", func() bool { return c.health(0).Certified >= m.device.Certificate().Outcome.Height })

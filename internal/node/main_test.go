@@ -112,6 +112,8 @@ func runNode(dir, quirk string) error {
 			}
 			return message, 0
 		}
+	case choosy:
+		tellStanceOnCue(&config)
 	case "claims any rules":
 		config.Parts.Intercept = claimAnyRules
 	case "believes that it has any rules":

@@ -103,8 +103,8 @@ type Node struct {
 // Run runs a node until ctx ends, and then returns nil. An error means that the
 // node cannot safely go on: its disk has failed, it has diverged, or this build lacks the rules in force.
 func Run(ctx context.Context, config Config) error {
-	for {
-		err := runOnce(ctx, config)
+	for ticket := recovery.NewTicket(); ; {
+		err := runOnce(ctx, config, ticket)
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -116,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // runOnce opens the node's store and its peers' port, and runs it until it must stop or start over.
-func runOnce(ctx context.Context, config Config) (err error) {
+func runOnce(ctx context.Context, config Config, ticket protocol.ShortHash) (err error) {
 	started, folder, parts := time.Now(), config.Home, config.Parts
 	roster, err := membership.LoadRoster(folder)
 	if err != nil {
@@ -146,14 +146,14 @@ func runOnce(ctx context.Context, config Config) (err error) {
 		return listenError(err)
 	}
 	defer mesh.Close()
-	if err := n.wire(mesh, started); err != nil {
+	if err := n.wire(mesh, started, ticket); err != nil {
 		return err
 	}
 	return n.work(ctx)
 }
 
 // wire makes the rest of the parts, gives each what it uses, and only then links the node to its peers.
-func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
+func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket protocol.ShortHash) (err error) {
 	folder, log, parts := n.config.Home, n.config.Log, n.config.Parts
 	gate, counts := admission.NewGate(), metrics.New()
 	lies := &metrics.Lies{Metrics: counts, Log: log, NameOf: n.members.NameOf}
@@ -165,11 +165,10 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 		EngineParts: parts.Engine, Credulous: parts.Credulous, NoIdleGrace: parts.NoIdleGrace, Metrics: counts, Lies: lies, Log: log,
 	}
 	n.recovery, err = recovery.Open(recovery.Host{
-		Home: folder, Store: n.replica.Store, Mesh: mesh, Peers: peers, Log: log,
+		Home: folder, Store: n.replica.Store, Mesh: mesh, Peers: peers, Log: log, Clock: parts.Engine.Clock, Ticket: ticket,
 		Tip: func() recovery.Tip { return recoveryTip(n.replica) }, Fork: n.replica.Fork,
 		Roster: n.members.Roster, Follow: n.members.Follow, Hear: n.members.Hear, Running: prober.CheckRunning,
 		Verifiers: n.members.Verifier, HearFromEnough: n.rejoiner.HearFromEnough, Fetch: n.rejoiner.FetchUpTo, Replay: n.rejoiner.Replay,
-		Engine: n.pipeline.EngineConfig, TakingPart: n.pipeline.TakingPart,
 	})
 	if err != nil {
 		return err
@@ -242,7 +241,7 @@ func (n *Node) work(ctx context.Context) error {
 		}
 		return ctx.Err()
 	})
-	group.Go(func() error { return n.recovery.WatchForOrder(ctx) })
+	group.Go(func() error { return n.recovery.WatchForFreeze(ctx) })
 	group.Go(func() error { return n.recovery.Spread(ctx) })
 	group.Go(func() error { return n.monitor.Run(ctx) })
 	group.Go(func() error { return n.mirrors.Run(ctx) })
@@ -263,11 +262,8 @@ func (n *Node) work(ctx context.Context) error {
 
 // takePart is the node's life once its ports are open and its ledger is loaded.
 func (n *Node) takePart(ctx context.Context) error {
-	if err := n.recovery.Finish(ctx); err != nil {
-		return err
-	}
 	for {
-		if err := n.recovery.StayStopped(ctx); err != nil {
+		if err := n.recovery.Hold(ctx); err != nil {
 			return err
 		}
 		floor, err := n.rejoiner.CatchUp(ctx)
@@ -275,6 +271,11 @@ func (n *Node) takePart(ctx context.Context) error {
 			return err
 		}
 		n.members.NoteCaughtUp()
+		if err := n.recovery.Enter(); err != nil {
+			return err
+		} else if n.recovery.Frozen() {
+			continue
+		}
 		if err := n.pipeline.RunSession(ctx, floor); errors.Is(err, consensus.ErrBehind) {
 			n.waiting.Do(func() { n.config.Log.Warn("going back to the archives", "reason", err) })
 		} else if err != nil {
@@ -285,6 +286,11 @@ func (n *Node) takePart(ctx context.Context) error {
 
 // Submit returns the confirmation of a command's result.
 func (n *Node) Submit(ctx context.Context, command []byte) ([]byte, error) {
+	if n.recovery.Frozen() {
+		if err := n.recovery.Submit(ctx, command); err != nil {
+			return nil, err
+		}
+	}
 	return n.pipeline.Submit(ctx, command)
 }
 

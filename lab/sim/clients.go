@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -180,7 +181,7 @@ func (t transport) Read(ctx context.Context, card protocol.Node, query []byte) (
 func (t transport) Status(ctx context.Context, card protocol.Node, epoch uint32) (status client.Status, err error) {
 	err = t.call(ctx, card, func(s api.Service) (err error) {
 		status.Certificate, err = s.Certificate()
-		status.Handovers = s.Handovers(epoch)
+		status.Handovers, status.Health = s.Handovers(epoch), string(must(json.Marshal(s.Health())))
 		return err
 	})
 	if errors.Is(err, errUnreachable) {

@@ -95,10 +95,10 @@ func (m *Monitor) Health() api.Health {
 			health.State = api.NoQuorum
 		}
 	}
-	if m.Recovery.Underway() {
-		health.State = api.Recovering
-	} else if m.Recovery.RolledBack() != nil {
+	if health.Frozen = m.Recovery.Report(); m.Recovery.RolledBack() != nil {
 		health.State = api.RolledBack
+	} else if health.Frozen != nil {
+		health.State = api.Recovering
 	} else if m.lacksQuorum(len(health.Unreachable)) {
 		health.State = api.NoQuorum
 	}

@@ -6,7 +6,6 @@
 //	card.json     its name, public keys and addresses
 //	charter.json  the ledger's founding charter
 //	peers.json    the committee that it last took part in
-//	used-orders/  the orders to recover that it has been through
 //	data/         everything else
 package home
 
@@ -139,10 +138,6 @@ func (h *Home) CardFile() string { return filepath.Join(h.Dir, "card.json") }
 // PeersFile names the committee that the node last took part in. It is not kept with
 // the data, since a node that is wiped needs somebody to ask for the handovers.
 func (h *Home) PeersFile() string { return filepath.Join(h.Dir, "peers.json") }
-
-// UsedOrdersDir names the orders to recover that the node has been through. It is not kept with the data, since
-// it is once the data is lost that such an order must not count again.
-func (h *Home) UsedOrdersDir() string { return filepath.Join(h.Dir, "used-orders") }
 
 // ACMEDir holds the web certificates that an authority has issued. It rations
 // them, so they are not kept with the data, which may be wiped.

@@ -322,7 +322,7 @@ const words = {
     working: (ready, all, needed) => `${ready} of ${all} nodes are working, and it takes ${needed}.`,
     atRisk: "If one more stops, syncs will wait.",
     stopped: "Syncs may be waiting: the operators can tell with tallyline-node status. Members can still pay.",
-    recovering: "The nodes are carrying out an order to recover. Syncs are waiting, and members can still pay.",
+    recovering: "The nodes are frozen until the stewards sign an order to recover. Syncs are waiting, and members can still pay.",
     rolledBack: "The nodes have stopped, on proof that confirmed blocks were lost. They go on only once the stewards order a recovery: call the operators now. Members can still pay.",
     node: "Node",
     block: "Block",

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"io"
 	"log/slog"
 	"slices"
 	"strings"
@@ -16,14 +15,13 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 var (
-	coop = fixture.New("Test Exchange", 7)
+	coop = fixture.NewUnder(1, "Test Exchange", 7) // under which a tail may end in an order to recover
 	same = coop.Committee().Next()
 )
 
@@ -32,7 +30,6 @@ type history struct {
 	*ledger.Ledger
 	blocks []*protocol.Block
 	waited time.Duration // since its node began to recover
-	lead   time.Duration // as its order has it
 }
 
 // add makes a block of commands whose signatures it does not check.
@@ -49,8 +46,8 @@ func recoverOrder() []byte {
 	return coop.Order(protocol.Action{Kind: protocol.Recover, Committee: same}, 0)
 }
 
-// review has a node whose archive is own look at a peer's offer.
-func review(t *testing.T, own, offered *history) (*ledger.Applied, error) {
+// review has a node whose archive is own check a peer's tail.
+func review(t *testing.T, own, offered *history) error {
 	var meshes [2]*peer.Mesh
 	addresses := map[peer.ID]string{}
 	for i := range meshes {
@@ -67,24 +64,45 @@ func review(t *testing.T, own, offered *history) (*ledger.Applied, error) {
 	}
 	fixture.Must(archive.Sync())
 	catchup.Serve(meshes[1], archive, func() *protocol.Roster { return coop.Roster }, nil)
-	r := &run{began: time.Now().Add(-own.waited), attempt: attempt{
-		Roster: coop.Roster, Ledger: own.Ledger, Verifier: coop.Verifier,
-		Order: &Order{Order: &protocol.Order{Action: protocol.Action{Lead: protocol.PeriodOf(own.lead)}}},
-		Peers: catchup.NewPeers(meshes[0], func(peer.ID) {}), Log: slog.New(slog.DiscardHandler),
-	}}
-	return r.replay(context.Background(), meshes[1].Self(), offered.blocks[len(offered.blocks)-1].Encode(), func([]byte) error { return nil })
+	s := sittingOf(t, own, meshes[0])
+	return s.checkTail(t.Context(), meshes[1].Self(), s.baseOf(offered.Ledger), func([]byte) error { return nil })
 }
 
-func TestANodeVotesOnlyForASoundHistoryWithAllOfItsOwnBlocks(t *testing.T) {
+// openNode opens node 0's part in a recovery, in a folder, over an intact archive.
+func openNode(t *testing.T, dir string, own *history, mesh *peer.Mesh) *Recovery {
+	archive := fixture.Must(store.Open(t.TempDir(), store.Options{}))
+	t.Cleanup(func() { archive.Close() })
+	require.NoError(t, archive.MarkIntact())
+	if mesh == nil {
+		mesh = fixture.Must(peer.Listen(peer.Config{Key: fixture.NodeKey(0, 0), Listen: "127.0.0.1:0"}))
+		t.Cleanup(func() { mesh.Close() })
+	}
+	return fixture.Must(Open(Host{
+		Home: &home.Home{Dir: dir, Key: fixture.NodeKey(0, 0)}, Store: archive, Mesh: mesh, Peers: catchup.NewPeers(mesh, func(peer.ID) {}),
+		Log: slog.New(slog.DiscardHandler), Ticket: NewTicket(), Verifiers: coop.Verifiers,
+		Roster: func() *protocol.Roster { return coop.Roster }, Tip: func() Tip { return Tip{} },
+		Fork: func() (*ledger.Ledger, *ledger.Applied) { return own.Clone(), nil },
+	}))
+}
+
+func sittingOf(t *testing.T, own *history, mesh *peer.Mesh) *sitting {
+	s := fixture.Must(openNode(t, t.TempDir(), own, mesh).newSitting(coop.Roster))
+	s.began = s.began.Add(-own.waited)
+	return s
+}
+
+func TestANodeKeepsOnlyASoundTailThatFollowsAllOfItsOwnBlocks(t *testing.T) {
 	mine := fund(1)
 	after := func(more func(*history)) func(*history) { return func(h *history) { h.add(mine); more(h) } }
 	for name, test := range map[string]struct {
 		make    func(*history)
 		refusal string
 	}{
-		"a longer one":      {after(func(h *history) { h.add(fund(2)); h.add(recoverOrder()) }), ""},
-		"a shorter one":     {func(h *history) { h.add(recoverOrder()) }, "lacks blocks"},
-		"with no handover":  {after(func(h *history) { h.add(fund(2)) }), "does not end in a handover"},
+		"a longer one":     {after(func(h *history) { h.add(fund(2)); h.add(recoverOrder()) }), ""},
+		"with no handover": {after(func(h *history) { h.add(fund(2)) }), ""},
+		"a shorter one":    {func(h *history) { h.add(recoverOrder()) }, "another history"},
+		// A block does not name the one before it, so a rival's last blocks may replay.
+		"a rival":           {func(h *history) { h.add(fund(2)); h.add() }, "another history"},
 		"past its handover": {after(func(h *history) { h.add(recoverOrder()); h.add() }), "another epoch"},
 		"with a forged command": {after(func(h *history) {
 			forged := fund(2)
@@ -109,7 +127,7 @@ func TestANodeVotesOnlyForASoundHistoryWithAllOfItsOwnBlocks(t *testing.T) {
 			own, offered := &history{Ledger: ledger.New(coop.Charter)}, &history{Ledger: ledger.New(coop.Charter)}
 			own.add(mine)
 			test.make(offered)
-			if _, err := review(t, own, offered); test.refusal == "" {
+			if err := review(t, own, offered); test.refusal == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorContains(t, err, test.refusal)
@@ -118,74 +136,26 @@ func TestANodeVotesOnlyForASoundHistoryWithAllOfItsOwnBlocks(t *testing.T) {
 	}
 }
 
-// A block does not name the one before it, so a rival's last blocks may replay. They are then another history.
-func TestANodeNeverVotesForARivalOfItsOwnBlocks(t *testing.T) {
-	own, rival := &history{Ledger: ledger.New(coop.Charter)}, &history{Ledger: ledger.New(coop.Charter)}
-	own.add(fund(1))
-	rival.add(fund(2))
-	last := rival.add(recoverOrder())
-	handover, err := review(t, own, rival)
-	require.NoError(t, err)
-	require.Equal(t, last.Outcome(coop.Ledger, own.OutcomeHash()), handover.Outcome)
-	require.NotEqual(t, rival.OutcomeHash(), handover.Outcome.Hash(coop.Ledger))
-}
-
-func TestANominationNeedsAQuorumThatHasEveryNodeThatTheOrderNames(t *testing.T) {
-	nominate := func(height uint64, archives []int, nodes ...int) *protocol.Nomination {
-		m := &protocol.Nomination{Archives: archives}
-		m.Handover.Outcome.Height = height
-		for _, node := range nodes {
-			m.Sign(coop.Ledger, fixture.NodeKey(0, node))
-		}
-		return m
-	}
-	named := []int{0, 1, 2, 3, 4, 5}
-	for name, test := range map[string]struct {
-		archives []int
-		heard    []*protocol.Nomination
-		complete bool
-	}{
-		"five":                       {nil, []*protocol.Nomination{nominate(1, nil, 1, 2), nominate(1, nil, 3, 4)}, true},
-		"four, one of them twice":    {nil, []*protocol.Nomination{nominate(1, nil, 1, 2, 3), nominate(1, nil, 3)}, false},
-		"a fifth for another":        {nil, []*protocol.Nomination{nominate(1, nil, 1, 2, 3), nominate(2, nil, 4)}, false},
-		"a fifth who accepts a loss": {nil, []*protocol.Nomination{nominate(1, nil, 1, 2, 3), nominate(1, named, 4)}, false},
-		"a fifth who is a stranger":  {nil, []*protocol.Nomination{nominate(1, nil, 1, 2, 3), nominate(1, nil, 7)}, false},
-		"five others, for another":   {nil, []*protocol.Nomination{nominate(2, nil, 1, 2, 3, 4, 5)}, true},
-		"six, but not all the named": {named, []*protocol.Nomination{nominate(1, named, 1, 2, 3, 4, 6)}, false},
-		"all the named":              {named, []*protocol.Nomination{nominate(1, named, 1, 2, 3, 4, 5)}, true},
-	} {
-		n, own := newNominations(coop.Roster), nominate(1, test.archives, 0)
-		require.True(t, n.begin(own))
-		n.add(own)
-		for _, m := range test.heard {
-			n.hear(peer.ID{}, m.Encode())
-		}
-		require.Equal(t, test.complete, n.complete != nil, name)
-		require.Len(t, n.own, 1, "a peer cannot make the node keep more")
-	}
-}
-
 func TestALedgerThatIsAheadOfTheClocksKeepsALongTailButGivesALiarLittle(t *testing.T) {
 	for _, test := range []struct {
-		lead, tail, waited, ordered time.Duration
-		kept                        bool
+		lead, tail, waited time.Duration
+		kept               bool
 	}{
 		{lead: 365 * 24 * time.Hour, tail: 50 * time.Minute, kept: true},
 		{lead: 365 * 24 * time.Hour, tail: 3 * time.Hour},
 		{lead: 365 * 24 * time.Hour, tail: 3 * time.Hour, waited: 2 * time.Hour, kept: true},
 		{lead: 5 * time.Minute, tail: 50 * time.Minute},
 		{lead: -time.Hour, tail: 65 * time.Minute, waited: 30 * time.Minute},
-		{tail: 3 * time.Hour, ordered: 3 * time.Hour, kept: true},
-		{tail: 3 * time.Hour, ordered: 2 * time.Hour},
+		{tail: 3 * time.Hour},
 	} {
-		own, offered := &history{Ledger: ledger.New(coop.Charter), waited: test.waited, lead: test.ordered}, &history{Ledger: ledger.New(coop.Charter)}
+		own, offered := &history{Ledger: ledger.New(coop.Charter), waited: test.waited}, &history{Ledger: ledger.New(coop.Charter)}
 		at := time.Now().Add(test.lead)
 		own.Apply(1, protocol.TimeOf(at), nil)
 		for i, at := range []time.Time{at, at.Add(test.tail)} {
 			offered.blocks = append(offered.blocks, &offered.Apply(uint64(i+1), protocol.TimeOf(at), nil).Block)
 		}
 		offered.add(recoverOrder())
-		_, err := review(t, own, offered)
+		err := review(t, own, offered)
 		require.Equal(t, test.kept, err == nil, "%+v: %v", test, err)
 	}
 }
@@ -208,33 +178,22 @@ func TestALiarCanAddNoBlockThatIsTooLargeAndFewThatAreLarge(t *testing.T) {
 			offered.pad(mib)
 		}
 		offered.add(recoverOrder())
-		_, err := review(t, &history{Ledger: ledger.New(coop.Charter), waited: waited}, offered)
-		return err
+		return review(t, &history{Ledger: ledger.New(coop.Charter), waited: waited}, offered)
 	}
 	require.ErrorContains(t, offer(0, 8), "too large")
 	require.ErrorContains(t, offer(-time.Minute, 7, 7, 7, 7), "too far ahead", "however long the check itself takes")
 	require.NoError(t, offer(time.Minute, 7, 7, 7, 7), "an honest offer may be as large, and gets through in the end")
 }
 
-func TestAnOrderCanBeGivenWhileTheLastRecoveryIsClearedAway(t *testing.T) {
-	h := &home.Home{Dir: t.TempDir()}
-	require.NoError(t, saveProof(h, new(protocol.Certificate)))
-	require.NoError(t, orderFormat.WriteFile(disk.OS, orders(h).Path(0), nil))
-	require.NoError(t, orderFormat.WriteFile(disk.OS, orders(h).Path(1), nil))
-	require.NoError(t, orderFormat.Save(disk.OS, orders(h).Path(2), func(io.Writer) error { return end(h, 0) }))
-	require.Equal(t, []uint64{1, 2}, fixture.Must(orders(h).Heights()))
-	require.NotNil(t, fixture.Must(loadProof(h)), "a stale order must not erase the proof of a rollback")
-}
-
-// The certificate may be of a history that is lost. If it ended each attempt, a liar could show it again and again.
-func TestACertificateWhoseBlocksNobodyServesEndsNoAttempt(t *testing.T) {
+// The certificate may be of a history that is lost. If it ended each sitting, a liar could show it again and again.
+func TestACertificateWhoseBlocksNobodyServesEndsNoSitting(t *testing.T) {
 	mesh := fixture.Must(peer.Listen(peer.Config{Key: fixture.NodeKey(0, 0), Listen: "127.0.0.1:0"}))
 	defer mesh.Close()
-	r := &Recovery{host: Host{Peers: catchup.NewPeers(mesh, func(peer.ID) {}), Tip: func() Tip { return Tip{} }}}
+	r := &Recovery{host: Host{Peers: catchup.NewPeers(mesh, func(peer.ID) {}), Tip: func() Tip { return Tip{} }, Roster: func() *protocol.Roster { return coop.Roster }}}
 	var heard atomic.Pointer[catchup.News]
 	heard.Store(&catchup.News{Roster: coop.Roster, Certificate: new(coop.Certify(protocol.Outcome{Height: MaxBlocks}, 5))})
 	ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
 	defer cancel()
-	_ = r.watchLag(ctx, &heard)
-	require.Error(t, ctx.Err(), "the attempt was ended")
+	require.Nil(t, r.awaitBlocks(ctx, &heard))
+	require.Error(t, ctx.Err(), "the sitting was ended")
 }

@@ -7,7 +7,6 @@ package recovery
 import (
 	"context"
 	"log/slog"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -19,16 +18,15 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
-	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A recovery has waited for 70 minutes, as it does until five operators have given the order. Two liars then each offer
+// A recovery has waited for 70 minutes, as it does until the stewards have signed. Two liars then each offer
 // nearly 1 GiB of orders. A node has 4 GB in all. It needs 3 GiB of disk, and must run alone.
-func TestLong_TwoLiarsOffersDoNotFillANodesMemory(t *testing.T) {
+func TestLong_TwoLiarsTailsDoNotFillANodesMemory(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(10)) // so that it measures what is kept, and not garbage
 	own, offered := &history{Ledger: ledger.New(coop.Charter)}, &history{Ledger: ledger.New(coop.Charter)}
 	archive := fixture.Must(store.Open(t.TempDir(), store.Options{Log: slog.New(slog.DiscardHandler)}))
@@ -48,12 +46,8 @@ func TestLong_TwoLiarsOffersDoNotFillANodesMemory(t *testing.T) {
 		defer meshes[i].Close()
 		addresses[meshes[i].Self()] = meshes[i].Address()
 	}
-	folder := &home.Home{Dir: t.TempDir(), Key: fixture.NodeKey(0, 0)}
-	require.NoError(t, saveProof(folder, new(protocol.Certificate))) // which makes the folder
-	r := &run{began: time.Now().Add(-70 * time.Minute), mesh: meshes[0], nominations: newNominations(coop.Roster), attempt: attempt{
-		Home: folder, Roster: coop.Roster, Ledger: own.Ledger, Verifier: coop.Verifier, Order: &Order{Order: new(protocol.Order)},
-		Intact: func() bool { return true }, Peers: catchup.NewPeers(meshes[0], func(peer.ID) {}), Log: slog.New(slog.DiscardHandler),
-	}}
+	own.waited = 70 * time.Minute
+	s := sittingOf(t, own, meshes[0])
 	peak := func() int64 {
 		var usage syscall.Rusage
 		require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -65,14 +59,18 @@ func TestLong_TwoLiarsOffersDoNotFillANodesMemory(t *testing.T) {
 	defer cancel()
 	var reviews sync.WaitGroup
 	meshes[0].SetPeers(addresses)
-	for _, liar := range meshes[1:] {
+	for i, liar := range meshes[1:] {
 		liar.SetPeers(addresses)
 		catchup.Serve(liar, archive, func() *protocol.Roster { return coop.Roster }, nil)
-		last := (&history{Ledger: offered.Clone()}).add(recoverOrder()).Encode()
-		liar.Serve(topicOffer, func(context.Context, peer.ID, []byte) ([]byte, error) { return last, nil })
-		reviews.Go(func() { _ = r.review(ctx, liar.Self()) })
+		if i > 0 {
+			require.NoError(t, archive.Append(offered.add(), nil))
+			fixture.Must(archive.Sync())
+		}
+		tip := s.baseOf(offered.Ledger).Encode()
+		liar.Serve(topicTip, func(context.Context, peer.ID, []byte) ([]byte, error) { return tip, nil })
+		reviews.Go(func() { s.review(ctx, liar.Self()) })
 	}
-	saved := func() int { return len(fixture.Must(filepath.Glob(filepath.Join(folder.RecoveryDir(), "*.blocks")))) }
+	saved := func() int { bases, _ := s.bases(); return len(bases) - 1 }
 	for saved() < 2 {
 		time.Sleep(100 * time.Millisecond)
 	}
