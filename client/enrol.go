@@ -86,7 +86,7 @@ func (c *Client) enrol(ctx context.Context, d *device.Device, n NewDevice, add p
 	if err := d.SetOnline(n.Online); err != nil {
 		return err
 	}
-	result, err := c.Order(ctx, add, keys...)
+	result, err := c.addOrRegain(ctx, d, add, keys...)
 	if protocol.CodeOf(err) == protocol.AlreadyEnrolled { // an earlier try worked, and its answer was lost
 		return c.join(ctx, d, add.Account, &n)
 	} else if err != nil {

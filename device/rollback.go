@@ -52,6 +52,13 @@ func (d *Device) Certificate() *protocol.Certificate {
 	return nil
 }
 
+// Standing returns the encoded confirmation that Certificate is of, or nil. The caller must not change it.
+func (d *Device) Standing() []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.proof
+}
+
 // resumeAfterRollback takes an answer from a ledger that knows less of the device than it once confirmed. In the
 // same epoch, the answer is late, or the committee must stop. In a later epoch, the stewards have accepted a
 // rollback, and the device hands over again whatever the ledger lacks, if it still has those entries.

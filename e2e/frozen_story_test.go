@@ -32,6 +32,7 @@ func (h *history) play() {
 	h.rush(shop)
 	h.cooperative()
 	h.inbox()
+	h.vacantNumbers()
 	h.checkpoint()
 	h.payments(shop) // for a node to replay after the checkpoint
 }
@@ -243,6 +244,24 @@ func (h *history) advances(shop p.AccountID) {
 	m.phones[0].sync(p.Held, 10_00)
 	m.phones[0].release(0)
 	n.phones[0].release(0)
+}
+
+// vacantNumbers has an accepted loss skip numbers, and gives an account and a device theirs back.
+func (h *history) vacantNumbers() {
+	last := h.open(100_00, 1)
+	standing := &p.Standing{Account: last.id + 1, Device: last.phones[0].Device + 1, Key: fixture.Public("lost phone")}
+	lost := p.Confirmation{Result: p.Result{Standing: standing}}
+	lost.Outcome = p.Outcome{Height: 1, Results: lost.Result.Leaf()}
+	for i, n := range h.Nodes[:h.Roster.Committee().Quorum()] {
+		lost.Votes = append(lost.Votes, p.Vote{Node: i, Signature: lost.Outcome.Sign(h.Roster.Ledger, n.Key)})
+	}
+	last.phones[0].sync(p.OK, 50_00)
+	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Archives: []int{0, 1, 2}, Plan: new(p.Plan)})
+	h.pass(time.Second)
+	last.phones[0].pay(standing.Account, 1_00, 1)
+	last.phones[0].sync(p.OK, 50_00)
+	h.order(p.OK, p.Action{Kind: p.ReopenAccount, Account: standing.Account, Name: "lost", Amount: 10_00, Key: fixture.Public("lost")})
+	h.order(p.OK, p.Action{Kind: p.RegainDevice, Account: standing.Account, Device: standing.Device, Key: standing.Key, Standing: lost.Encode()}, fixture.Key("lost"))
 }
 
 // handovers ends epochs in every way, while a receipt from before them is still to be handed in.

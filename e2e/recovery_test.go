@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -249,4 +250,50 @@ func TestLong_AGrantLifetimeOfAMillisecondCanBePutRight(t *testing.T) {
 	w.do("periods change STEWARD --key ben.key --grant-lifetime 1ms")
 	w.awaitAllVoting()
 	w.do("periods change STEWARD --key ben.key --grant-lifetime 48h")
+}
+
+// Zoe's account, her device and a payment of hers are lost. Ada pays her number meanwhile, and another vacant one by mistake.
+func TestLong_ALostMemberGetsHerNumbersBackWithWhatWasPaidToThem(t *testing.T) {
+	w := foundedWorld(t)
+	shop := w.openPair()
+	w.Kill()
+	w.clone("nodes", "snapshot")
+	w.restart()
+	open := "account open STEWARD --key ben.key --limit 100 --name "
+	zoe, nobody := w.do(open+"%s --recovery zoe-recovery.key", "Zoe").Account, protocol.AccountID(500_000).String()
+	w.do("device add CHARTER --recovery zoe-recovery.key --device zoe")
+	w.do("sync --device zoe")
+	w.do("pay --device zoe %s 3", shop)
+
+	w.putBack()
+	w.operateAll("restored --dir nodes/%d")
+	w.recover(0, "loss.json", "--accept-loss")
+	newcomer := w.do(open+"%s --recovery newcomer-recovery.key", "Newcomer").Account
+	w.equal("the newcomer has Zoe's number", newcomer == zoe, false)
+	w.do("device add CHARTER --recovery newcomer-recovery.key --device newcomer")
+	w.do("sync --device newcomer")
+	w.do("pay --device newcomer %s 1", shop)
+	w.do("sync --device newcomer")
+	w.do("pay --device ada %s 7", zoe)
+	w.do("pay --device ada %s 2", nobody)
+	w.do("sync --device ada")
+	w.says(w.text("account list STEWARD"), zoe, nobody, "vacant")
+
+	w.says(w.refused("unknown_account", open+"Zoe --recovery wrong.key --number %s", newcomer).Message, "left vacant")
+	w.do(open+"Zoe --recovery zoe-again.key --number %s", zoe)
+	w.refused("stranded", "sync --device zoe")
+	w.do("device add CHARTER --recovery zoe-again.key --device zoe")
+	w.equal("her last entry confirmed", w.do("sync --device zoe").Confirmed, 1)
+	w.equal("her balance", w.do("balance --device zoe").Balance, 400)
+	w.equal("the shop's balance", w.do("balance --device shop").Balance, 400)
+
+	w.do("cooperative pay STEWARD --key ben.key --from %s %s 2 --ref returned", nobody, w.do("balance --device ada").Account)
+	w.equal("Ada's balance", w.do("balance --device ada").Balance, -700)
+	w.do("export STEWARD books.journal")
+	w.says(w.text("verify CHARTER books.journal"), "5 accounts")
+	if hledger, err := exec.LookPath("hledger"); err == nil {
+		if out, err := exec.Command(hledger, "-f", w.path("books.journal"), "check", "--strict").CombinedOutput(); err != nil {
+			t.Errorf("hledger refuses the books: %s", out)
+		}
+	}
 }

@@ -62,6 +62,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Telling operators the truth](readiness.md) | A node is ready once it has voted and seen a new certificate; alerts look back over restarts. |
 | [Coming back](coming-back.md) | One path for every start, whatever is on the disk, and no vote without the archive. |
 | [The restart](restart.md) | Operators freeze, the stewards name one block and each node's ticket, and nodes endorse before they sign, so that no device has to go back. |
+| [Vacant numbers](vacant-numbers.md) | Each epoch has ceilings on its numbers, and an accepted loss skips to them. The skipped rows take no memory. |
 | [Recovery and rollback](recovery.md) | A recovery goes on from any history that has all the blocks of five intact archives. A device's certificate stops a committee that has lost that block. A lost handover is not undone. |
 | [Handovers](handovers.md) | A certificate brings its handover, peers tell their news unasked, and new nodes prove themselves first. |
 | [Changing the bylaws](bylaws.md) | New rules, stewards, periods and secrets are all handovers. A plain order would have needed a second way to prove itself. |

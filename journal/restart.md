@@ -19,9 +19,9 @@ The first plan had a model of its own, with no devices. We tried to break it bef
 | Frozen nodes run the engine without voting, and take only blocks that it proves decided. | The engine joins only once four peers remember their votes, so not with three empty and two down. And losing `data/engine`, which harms no archive, would have needed an accepted loss. | Nodes check each other's tails, as the first recovery did, and report every state that they can reach. The tool takes the lowest that all share. A confirmation that one archive in five holds, with no proof, is still kept. |
 | The restart is a new order, under version 2 of the rules. | A committee that runs this build under version 1 would need the old recovery kept, or could not recover. | It is still `recover`. The plan goes in bytes that version 1 ignores, so the block is valid under both, and old nodes and wallets follow its handover. |
 | The freeze is only in memory. | It needs an authenticated call to a running node, and after any crash every operator must act again. | The freeze is a file, which names an epoch. Only the ticket must be fresh. After a crash, only the stewards sign again. |
-| A lost handover no longer ends the ledger. | It needs that way back in every device. Ceilings on numbers would be lost with it too. | It stays [a clear stop](../docs/operations.md#if-a-handover-is-lost). |
+| A lost handover no longer ends the ledger. | It needs that way back in every device. And [our model of numbers](../model/numbers.pml) then gives a number twice, and has a device believe a lost fact. | It stays [a clear stop](../docs/operations.md#if-a-handover-is-lost). |
 
-The plan also stamped each fact on a device with its height, and believed it if that was below the handover's. But nodes that were rolled back make new blocks before anybody notices, so a lower height proves nothing. An accepted loss now puts every earlier stamp in doubt.
+The plan also stamped each fact on a device with its height, and believed it if that was below the handover's. But nodes that were rolled back make new blocks before anybody notices, so a lower height proves nothing; that model finds it too. An accepted loss now puts every earlier stamp in doubt.
 
 ## Smaller rules, and why
 

@@ -43,7 +43,9 @@ const (
 	WriteOff         ActionKind = "write_off"
 	PayOut           ActionKind = "pay_out" // from Reserve, or from a closed account
 	MakeGood         ActionKind = "make_good"
-	ChargePayer      ActionKind = "charge_payer" // MakeGood, from the account of the device that paid
+	ChargePayer      ActionKind = "charge_payer"   // MakeGood, from the account of the device that paid
+	ReopenAccount    ActionKind = "reopen_account" // under a number that an accepted loss has left vacant
+	RegainDevice     ActionKind = "regain_device"  // likewise
 )
 
 // An ActionSpec describes one kind of action: its fields, who may order it, and its wording.
@@ -183,6 +185,10 @@ var ActionSpecs = []ActionSpec{{
 	Kind: MakeGood, fields: []field{paymentField, spendField}, says: sayMakeGood,
 }, {
 	Kind: ChargePayer, Since: 2, fields: []field{accountField, paymentField, spendField}, says: sayMakeGood,
+}, {
+	Kind: ReopenAccount, Since: 2, fields: []field{accountField, nameField, amountField, keyField}, says: sayReopening,
+}, {
+	Kind: RegainDevice, Since: 2, fields: []field{accountField, deviceField, keyField, nameField, receiveOnlyField, standingField}, By: ByRecoveryKey, says: sayRegaining,
 }}
 
 // Spec returns the kind's row of ActionSpecs, if it has one.
@@ -220,6 +226,8 @@ type Action struct {
 	// Archives makes a recovery accept that confirmations may be lost. It names, by their places,
 	// 2f+1 or more nodes whose archives are all kept, whether or not they are intact.
 	Archives []int `json:"archives,omitzero"`
+	// Standing is the encoded confirmation of a sync, which shows the number that a device had.
+	Standing []byte `json:"standing,omitzero"`
 	// Plan is the exact state that a recovery goes on from.
 	Plan *Plan `json:"plan,omitzero"`
 	// Handover and Lead mean nothing now. Archives hold orders to recover that have them, and no Plan.

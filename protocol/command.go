@@ -154,6 +154,7 @@ type Verifier struct {
 	sealKeys []PublicKey // for each epoch up to its own, what the tails of receipts are sealed to
 	seals    []BoxSecret // and the secret that opens them
 	tailKeys *[]TailKey  // in VerifyBlock, those still to be used; they take the place of the secrets
+	roster   *Roster     // up to its own epoch
 	archived bool
 }
 
@@ -247,6 +248,9 @@ func (vr Verifier) verifyOrder(o *Order) (id Hash, err error) {
 	message := o.message(vr.Ledger)
 	if !vr.archived {
 		err = o.verify(vr.Ledger, message)
+	}
+	if err == nil && !vr.archived && o.Action.Kind == RegainDevice {
+		err = vr.roster.verifyStanding(&o.Action)
 	}
 	return HashOf(message), err
 }

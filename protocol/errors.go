@@ -108,7 +108,7 @@ var verdicts = []struct {
 	{TooManyDevices, "the account has no place for another device; retire one or report it lost"},
 	{AlreadyEnrolled, "that device is already on the account"},
 	{OrderExpired, "the order has expired, or expires more than 30 days ahead; if it was sent before, look whether it took effect, and otherwise draft it again"},
-	{LedgerFull, "the ledger cannot hold more accounts, devices or credit"},
+	{LedgerFull, "the ledger cannot hold more accounts, devices or credit; if this epoch's numbers are used up, any change of the committee or the bylaws brings more"},
 	{BadCommittee, "the order does not follow from the present committee and its bylaws, which another order may have changed; draft it again"},
 	{TooManyOrders, "this key has given too many orders lately, so this one will never take effect; wait a day, or ask the stewards"},
 	{CapReached, "the device has paid all that its cap allows in 24 hours; sync again later, or raise the cap with the recovery key"},

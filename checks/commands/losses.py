@@ -110,7 +110,7 @@ class Story(Person):
         yield from self.settle(shop, till, amounts, "after the loss")
 
     def lost_draft(self, handover=lambda: None, offline=False, again=False):
-        """Ada's account is opened, and orders are drafted for it. All that is lost, and Bo's account gets her number."""
+        """Ada's account is opened, and orders are drafted for it. All that is lost. Bo's account gets her number only if a recovery was lost too."""
         w = self.w
         self.snapshot()
         handover()
@@ -122,7 +122,9 @@ class Story(Person):
             w.must(["account", *what, "--account", ada, "--draft", drafts[what[0]], "--timeout", "2s" if offline else "30s", *STEWARDS])
         self.lose(again)
         bo, recovery = self.open(100_00)
-        if bo != ada:
+        if bo == ada and handover != self.lose:
+            yield "a lost member's number was given to another"
+        if bo != ada and handover == self.lose:
             yield "the number was not given again, so this shows nothing"
         for limit in range(20):  # The new history must grow higher than the lost one, and no order of Bo's may be in the way.
             w.must(["account", "limit", "--account", self.bystander, str(limit), *STEWARDS])

@@ -18,7 +18,7 @@ func payOutCommand() *cobra.Command {
 		Short: "Pay someone from the cooperative's funds, or from what a closed account has left",
 		Args:  cobra.ExactArgs(2),
 	}
-	from := cmd.Flags().String("from", protocol.Reserve.String(), "pay from the closed account with this `NUMBER`")
+	from := cmd.Flags().String("from", protocol.Reserve.String(), "pay from the closed or vacant account with this `NUMBER`")
 	ref := cmd.Flags().String("ref", "", "the payment's `NAME`, for both statements; a payee is paid only once under it")
 	cli.Require(cmd, "ref")
 	return online(draftable(cmd), byStewards, func(s *session, args []string) (_ cli.Result, err error) {

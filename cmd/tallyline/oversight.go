@@ -133,7 +133,9 @@ func dayOf(t protocol.Time) string {
 
 func marksOf(a protocol.AccountView) string {
 	var labels []string
-	if a.Closed {
+	if a.Vacant {
+		labels = append(labels, "vacant")
+	} else if a.Closed {
 		labels = append(labels, "closed")
 	} else if a.Suspended {
 		labels = append(labels, "suspended")

@@ -47,16 +47,16 @@ func (s *state) funds() protocol.Amount {
 	return fundsOf(s.accounts.at(protocol.Reserve), s.balance(protocol.Reserve), s.lent)
 }
 
-// payOut pays from the cooperative's funds, or from what a closed account has left over.
+// payOut pays from the cooperative's funds, from what a closed account has left over, or from what a vacant number holds.
 func (l *Ledger) payOut(a allowedAction) protocol.Result {
 	from, funds := l.accounts.at(a.Account), l.funds()
 	if a.Account != protocol.Reserve {
 		funds = l.spare(a.Account) - l.duesOwed(a.Account)
 	}
 	switch {
-	case a.To >= l.accounts.len || a.To == a.Account:
+	case !l.hasAccount(a.To) || a.To == a.Account:
 		return protocol.Result{Code: protocol.UnknownAccount}
-	case a.Account != protocol.Reserve && !from.closed:
+	case a.Account != protocol.Reserve && !from.closed && !from.isVacant():
 		return protocol.Result{Code: protocol.NotClosed}
 	case a.Amount > funds:
 		return protocol.Result{Code: protocol.NoFunds}
@@ -128,7 +128,7 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 	_, met := l.madeGood[c.Device][c]
 	unknown := c.Seq > l.lastKnown(d) && (!d.lost || from == protocol.Reserve)
 	switch passed := c.Seq <= d.tip; {
-	case a.To >= l.accounts.len || a.To == protocol.Reserve:
+	case !l.hasAccount(a.To) || a.To == protocol.Reserve:
 		return protocol.Result{Code: protocol.UnknownAccount}
 	case passed && !a.Displaced:
 		return protocol.Result{Code: protocol.AlreadyConfirmed}

@@ -4,7 +4,7 @@ import "ferrowmere.coop/tallyline/protocol"
 
 // OwnName answers a QueryName.
 func (l *Ledger) OwnName(q *protocol.Query) (protocol.Names, error) {
-	if q.Account >= l.accounts.len {
+	if !l.hasAccount(q.Account) {
 		return nil, protocol.UnknownAccount.Err()
 	}
 	return protocol.Names{q.Account: *l.accountNames.at(q.Account)}, nil
@@ -24,7 +24,7 @@ func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 		if other == q.Account {
 			other = line.To
 		}
-		if other < b.accounts.len && line.Height > b.account(other).opened { // a payment from before then bounced, and tells no name
+		if other < b.accounts.len && !b.account(other).isVacant() && line.Height > b.account(other).opened { // a payment from before then bounced, and tells no name
 			view.Names[other] = *b.accountNames.at(other)
 		}
 	}

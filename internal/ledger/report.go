@@ -98,9 +98,9 @@ func (l *Ledger) Report(q *protocol.Query) (*protocol.Report, error) {
 		return nil, err
 	}
 	r, size, first := new(protocol.Report), q.PageSize(), max(q.Account, protocol.Reserve+1)
-	var v protocol.AccountView
-	for id := first; id < b.accounts.len; id++ {
-		if id-first == reportScan || q.Sort == "" && r.Count == size {
+	v, scanned := protocol.AccountView{}, 0
+	for id := range b.accountsFrom(first) {
+		if scanned++; scanned > reportScan || q.Sort == "" && r.Count == size {
 			r.Next = id
 			break
 		}

@@ -91,8 +91,9 @@ function limitCell({ limit, set_limit: set }) {
   return [figure, rest && h("p.small.soft", {}, rest)];
 }
 
-const marks = ({ closed, suspended, paused, devices }) =>
+const marks = ({ vacant, closed, suspended, paused, devices }) =>
   h("span.chips", {},
+    vacant && chip("bad", "lock", t.members.marks.vacant),
     suspended && chip("bad", "lock", closed ? t.members.marks.closed : t.members.marks.suspended),
     paused && chip("warn", "pause", t.members.marks.paused),
     devices.some((device) => device.barred) && chip("bad", "alert", t.members.marks.barred),

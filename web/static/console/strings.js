@@ -78,7 +78,7 @@ const words = {
     find: "Find",
     more: "Show more",
     noMatch: "No member matches.",
-    marks: { closed: "Closed", suspended: "Suspended", paused: "Paused", barred: "Barred device", owes: "Payees waiting", capPending: "Cap pending" },
+    marks: { vacant: "Vacant number", closed: "Closed", suspended: "Suspended", paused: "Paused", barred: "Barred device", owes: "Payees waiting", capPending: "Cap pending" },
     invite: "Invite a member",
     import: "Import members",
     limits: "Set many limits",
