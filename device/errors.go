@@ -65,7 +65,7 @@ var (
 		"the committee has lost payments that it had confirmed to this device, or the device itself, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
 	errNotItsRefund = protocol.Errorf(NotItsRefund,
 		"only one device may refund a payment, and it is not this one as far as it knows: use the one that asked for it, or else the account's oldest that can pay; if that device is gone, look in the statement for an earlier refund, and make a plain payment")
-	errHistoryLacks   = protocol.Errorf(HistoryLacks, "nothing was paid: this device may have paid this already, and its history is not whole; sync first")
+	errHistoryLacks   = protocol.Errorf(HistoryLacks, "nothing was paid: this device may have paid this already, and its history is not whole; sync first, and if that does not help, look in the statement and make a plain payment")
 	errNotEnrolled    = protocol.Errorf(NotEnrolled, "this device is not on an account yet; add it with the account's recovery key")
 	errExpired        = protocol.Errorf(GrantExpired, "this device's grant has expired; sync to renew it, or put the device's clock right if it is ahead")
 	errNewerReceipt   = protocol.Errorf(protocol.NewerVersion, "only a newer Tallyline can read this receipt; update this one, and have the receipt shown again, but not paid again")

@@ -114,7 +114,7 @@ func (d *Device) checkOnce(bill Bill, e protocol.Entry) (owed protocol.Amount, r
 		u, left := t.Unpaid(e, bill.Made)
 		if owed = left; e.Amount > u.Most && u.Earlier > 0 {
 			refusal = protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)
-		} else if d.forgets(t) && d.mayHavePaid(bill) {
+		} else if d.forgets(t, bill.Made) && d.mayHavePaid(bill) {
 			refusal = errHistoryLacks
 		}
 	})

@@ -38,7 +38,7 @@ func (d *Device) refunds(t *sales.Table, original protocol.SpendID) (Refunds, er
 	case rest.Amount == 0 || d.config.Light:
 	case !d.mayRefund(t, payment):
 		return Refunds{Paid: payment.Refunded}, errNotItsRefund
-	case d.forgets(t):
+	case d.forgets(t, payment.Date):
 		return Refunds{Paid: payment.Refunded}, errHistoryLacks
 	}
 	return Refunds{payment.Refunded, rest}, nil
@@ -65,5 +65,7 @@ func (d *Device) checkRefund(t *sales.Table, bill Bill) error {
 	return err
 }
 
-// forgets reports whether some of the device's own entries are neither in its log nor sure to be in the table.
-func (d *Device) forgets(t *sales.Table) bool { return !d.config.Light && t.Recorded < d.log.base.Seq }
+// forgets reports whether some of the device's own entries, from a time on, are neither in its log nor sure to be in the table.
+func (d *Device) forgets(t *sales.Table, since protocol.Time) bool {
+	return !d.config.Light && (t.Recorded < d.log.base.Seq || t.Blind != 0 && since <= t.Blind)
+}

@@ -121,6 +121,8 @@ func (s *state) appendVersion(b []byte) []byte {
 // ownPayments implements sales.Log.
 type ownPayments state
 
+func (o *ownPayments) Dropped() uint64 { return o.log.base.Seq }
+
 func (o *ownPayments) Payments(after uint64, text string) iter.Seq[*sales.Sale] {
 	s := (*state)(o)
 	after = min(after, s.Confirmed)

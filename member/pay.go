@@ -96,13 +96,18 @@ func (a Account) DraftRefund(original protocol.SpendID, amount protocol.Amount) 
 	return d, err
 }
 
-// Refund is DraftRefund and Pay.
-func (a Account) Refund(ctx context.Context, c *client.Client, name device.Name, original protocol.SpendID, amount protocol.Amount) (Paid, error) {
+// DraftRefundAs is DraftRefund for one that may have been paid under a name already. Pay then repeats its answer.
+func (a Account) DraftRefundAs(name device.Name, original protocol.SpendID, amount protocol.Amount) (Draft, error) {
 	earlier, found, err := a.Device.PaidAs(name)
-	d := Draft{Bill: device.Bill{To: earlier.To, Amount: cmp.Or(amount, earlier.Amount), Refund: original}}
 	if err == nil && !found {
-		d, err = a.DraftRefund(original, amount)
+		return a.DraftRefund(original, amount)
 	}
+	return Draft{Bill: device.Bill{To: earlier.To, Amount: cmp.Or(amount, earlier.Amount), Refund: original}}, err
+}
+
+// Refund is DraftRefundAs and Pay.
+func (a Account) Refund(ctx context.Context, c *client.Client, name device.Name, original protocol.SpendID, amount protocol.Amount) (Paid, error) {
+	d, err := a.DraftRefundAs(name, original, amount)
 	if err != nil {
 		return Paid{}, err
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -115,6 +116,7 @@ type payer struct {
 	cmd     *cobra.Command
 	show    *qrOptions
 	payee   string // the name that the request proves, if any
+	id      string
 	fetch   bool
 	timeout cli.Duration
 }
@@ -124,6 +126,12 @@ func payFlags(cmd *cobra.Command) *payer {
 	// --fetch pays beyond the grant: for devices that have signal and fetch, refusals in long-outage fell from 3.0-3.2% to 0
 	// (journal/grant-sizing.md). It is off so that paying never waits for the network. Turn it on where there is signal.
 	cmd.Flags().BoolVar(&p.fetch, "fetch", false, "if it does not fit, get the rest from the committee")
+	cmd.Flags().Func("id", "pay only once under this `NAME`, however often the command is run", func(name string) error {
+		if p.id = name; name == "" {
+			return errors.New("a name must not be empty")
+		}
+		return nil
+	})
 	cmd.Flags().Var(&p.timeout, "timeout", "how long --fetch waits for each answer of the committee")
 	return p
 }
@@ -137,6 +145,17 @@ func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() 
 		}
 		what = append(what, parsed)
 	}
+	answer := func(saved device.Paid, err error) (cli.Result, error) {
+		if err != nil {
+			return nil, err
+		} else if saved.Receipt == "" { // it is confirmed, and was made long ago
+			return paid{Paid: saved, Name: p.payee, notices: noticesOf(d)}, nil
+		}
+		return paid{saved, p.payee, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
+	}
+	if p.id != "" {
+		return answer(p.save(d, device.Name{Text: p.id}, draft))
+	}
 	return once(p.cmd, what, func(name device.Name) (cli.Result, error) {
 		saved, found, err := d.PaidAs(name)
 		if found && err != nil {
@@ -144,10 +163,7 @@ func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() 
 		} else if !found && err == nil {
 			saved, err = p.save(d, name, draft)
 		}
-		if err != nil {
-			return nil, err
-		}
-		return paid{saved, p.payee, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
+		return answer(saved, err)
 	}, d.Release)
 }
 
@@ -236,7 +252,7 @@ answers none, or that device cannot pay, it is the account's oldest that can.`,
 					return member.Draft{}, err
 				}
 			}
-			return member.Account{Device: d}.DraftRefund(original, amount)
+			return member.Account{Device: d}.DraftRefundAs(device.Name{Text: payer.id}, original, amount)
 		})
 	})
 }

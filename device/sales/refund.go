@@ -58,6 +58,7 @@ type Refundable struct {
 	From protocol.AccountID
 	protocol.Entry
 	Refunded protocol.Amount
+	Date     protocol.Time
 	// Since is a time before which no device of the account had it in hand.
 	Since protocol.Time
 }
@@ -78,7 +79,7 @@ func (t *Table) Refundable(id protocol.SpendID) (r Refundable, err error) {
 	if best == nil {
 		return r, err
 	}
-	r = Refundable{From: best.From, Entry: best.Entry, Refunded: t.paidBack(t.refundsOf(id, func(s *Sale) bool { return s.To == best.From }))}
+	r = Refundable{From: best.From, Entry: best.Entry, Date: protocol.Time(best.Date * 1000), Refunded: t.paidBack(t.refundsOf(id, func(s *Sale) bool { return s.To == best.From }))}
 	if t.judge(best).Listed {
 		if r.Since = best.Line.At; NamedIn(&best.Entry) == 0 { // another device may have called it good, and refunded it, long before it was confirmed
 			r.Since = min(r.Since, best.GrantedAt)

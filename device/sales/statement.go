@@ -22,6 +22,8 @@ type Statement struct {
 	Floor Line
 	// tip is how far the device's own log was confirmed at the last news, and Recorded what that was when there was last no gap.
 	tip, Recorded uint64
+	// Blind, if not 0, is a time up to which some of the device's own payments are in neither its log nor the window.
+	Blind protocol.Time
 }
 
 // A Gap is left when more has happened than a sync's news holds. It covers the lines above the height Since and up to Top.
@@ -38,7 +40,7 @@ const gapNumbers = 1 << 28
 
 func (s *Statement) walk(c *codec.Codec) {
 	codec.Signed(c, &s.Top, &s.tip, &s.Recorded, &s.Floor.Stamp.Height)
-	codec.Signed(c, &s.Behind, &s.Floor.At)
+	codec.Signed(c, &s.Behind, &s.Floor.At, &s.Blind)
 	codec.List(c, &s.Gaps, math.MaxInt32, func(g *Gap, c *codec.Codec) {
 		codec.Signed(c, &g.Since, &g.Top, &g.next, &g.reached.Stamp.Height)
 		codec.Signed(c, &g.reached.At)

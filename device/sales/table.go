@@ -32,6 +32,8 @@ type Log interface {
 	// Payments yields them, oldest first, but for those up to a number that are confirmed. It may also leave out
 	// any whose encoded entry lacks a text. Each lasts only until the next.
 	Payments(after uint64, text string) iter.Seq[*Sale]
+	// Dropped is the number of the last that it no longer has.
+	Dropped() uint64
 }
 
 // A Table is a device's sales during one transaction. A row that cannot be read aborts the transaction.

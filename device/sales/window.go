@@ -45,7 +45,9 @@ func (t *Table) Tidy() {
 		for _, s := range slices.Collect(t.unlistedIf("", func(s *Sale) bool { return s.Answer.Fate == Paid })) { // the gap may have them
 			t.add(s)
 		}
-		t.raiseFloor(t.Gaps[n-1].reached)
+		if t.raiseFloor(t.Gaps[n-1].reached); t.Recorded < t.Log.Dropped() {
+			t.Blind = t.Floor.At
+		}
 		t.Gaps = t.Gaps[:n-1]
 	}
 	if !t.Lacks() {
