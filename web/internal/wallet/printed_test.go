@@ -114,7 +114,7 @@ func TestAMainDeviceThatKnowsItWasReplacedDoubtsAReceiptThatNamesNoDevice(t *tes
 	old := n.join(sheet)
 	fresh := n.join(sheet, old)
 	require.Equal(t, protocol.Lost, old.sync().Stopped)
-	n.Pass(day)
+	n.Pass(15 * day)
 	ada.sync() // or else the old one might have taken the receipt
 	receipt := ada.pay(&Request{Text: fresh.Wallet.account().String()}, 5_00)
 	require.Zero(t, fresh.take(receipt, nil).Pending)
