@@ -115,6 +115,7 @@ func TestAMainDeviceThatKnowsItWasReplacedDoubtsAReceiptThatNamesNoDevice(t *tes
 	fresh := n.join(sheet, old)
 	require.Equal(t, protocol.Lost, old.sync().Stopped)
 	n.Pass(15 * day)
+	fresh.sync()
 	ada.sync() // or else the old one might have taken the receipt
 	receipt := ada.pay(&Request{Text: fresh.Wallet.account().String()}, 5_00)
 	require.Zero(t, fresh.take(receipt, nil).Pending)
