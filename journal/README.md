@@ -59,7 +59,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The serial path](serial-path.md) | Decode spends while verifying, on all cores, so that applying them is only sums. |
 | [Reading at a height](reading-at-a-height.md) | Keep each row's recent versions, so that nodes can give equal answers. One node answers, and f more sign. |
 | [Wrong clocks](wrong-clocks.md) | The ledger's time follows only what 2f+1 clocks have reached, and keeps running if it is ahead. |
-| [Telling operators the truth](readiness.md) | A node is ready once it has voted and seen a new certificate; alerts look back over restarts. |
+| [Telling operators the truth](readiness.md) | A node is ready while trial commands of its own are confirmed; alerts look back over restarts. |
 | [Coming back](coming-back.md) | One path for every start, whatever is on the disk, and no vote without the archive. |
 | [The restart](restart.md) | Operators freeze, the stewards name one block and each node's ticket, and nodes endorse before they sign, so that no device has to go back. |
 | [Vacant numbers](vacant-numbers.md) | Each epoch has ceilings on its numbers, and an accepted loss skips to them. The skipped rows take no memory. |
@@ -80,6 +80,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | Page | The choice |
 |---|---|
 | [Audits and exports](audit.md) | A block keeps the key of each sealed tail, and an export keeps the signed answers that it was made from. |
+| [Mirrors](mirrors.md) | A mirror fetches as a node does, but is no peer. The nodes measure its lag, and fetch from it only while frozen. |
 | [What a block keeps](what-a-block-keeps.md) | A block keeps only the commands that changed something, so replays cost no disk. |
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |

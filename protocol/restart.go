@@ -44,6 +44,8 @@ type Frozen struct {
 	Lacking []Base `json:"lacking,omitempty"`
 	// Promised is the encoded order that any other must now outrank, if there is one.
 	Promised []byte `json:"promised,omitempty"`
+	// Mirrors has the certified height of each of the node's mirrors, by address, or nil for one that does not answer.
+	Mirrors map[string]*uint64 `json:"mirrors,omitempty"`
 }
 
 // A Plan is what the stewards sign about a recovery.

@@ -34,6 +34,9 @@ confirmed and that no archive holds are then lost; read the runbook first.`,
 	var terms steward.Terms
 	cmd.Flags().BoolVar(&terms.AcceptLoss, "accept-loss", false, "go on although confirmations may be lost")
 	cmd.Flags().StringArrayVar(&terms.Without, "without", nil, "the `NAME` of a node that will not take part")
+	// --without-mirrors lets a recovery go on when a mirror is gone. It is off since the mirror may alone hold confirmed
+	// blocks. Turn it on once that mirror is known to be lost (journal/mirrors.md).
+	cmd.Flags().BoolVar(&terms.WithoutMirrors, "without-mirrors", false, "do not wait for the blocks of a mirror that is ahead, or out of reach")
 	cli.Require(cmd, "draft")
 	return online(cmd, byStewards, func(s *session, _ []string) (cli.Result, error) {
 		transport := dial.New(dial.Options{})

@@ -7,14 +7,17 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/mirror"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/store/archive"
@@ -124,4 +127,65 @@ func TestLong_AMirrorExposesARollbackBeforeAnyDeviceSyncs(t *testing.T) {
 		c.await("a node to stop", func() bool { return c.health(i).State == api.RolledBack })
 	}
 	require.GreaterOrEqual(t, m.audit().Certified, height)
+}
+
+func TestLong_TheLedgerComesBackFromOneMirrorAfterAllSevenDisksAreLostUnderLoad(t *testing.T) {
+	for name, handover := range map[string]bool{"in the first epoch": false, "after a handover": true} {
+		t.Run(name, func(t *testing.T) {
+			c, all := startCommittee(t, 7, nil), []int{0, 1, 2, 3, 4, 5, 6}
+			m := c.startMirror()
+			var payers []*member
+			for range 8 {
+				payer := c.enrol() // It keeps its last confirmed entries, as the command line's devices do.
+				payer.device = fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Roster, Light: true, Recent: 100}, payer.Identity))
+				payers = append(payers, payer)
+			}
+			shop, epoch := c.enrol(), uint32(0)
+			var saved atomic.Int64
+			var trade sync.WaitGroup
+			trading, stop := context.WithCancel(c.ctx)
+			defer stop()
+			for _, payer := range payers {
+				trade.Go(func() {
+					for ; payer.sync(trading) == nil; c.syncs.Add(1) {
+						if payer.pay(shop, 1) == nil {
+							saved.Add(1)
+						}
+					}
+				})
+			}
+			if handover {
+				c.handOver(c.Roster.Charter.Nodes)
+				epoch++
+			}
+			c.awaitSyncs(100)
+			m.awaitLevel(0)
+			c.awaitSyncs(100)
+			c.Kill()
+			stop()
+			trade.Wait()
+
+			// The stewards begin while the mirror is out of reach, and must not be given a draft that leaves its blocks out.
+			require.NoError(t, m.stop())
+			c.rebuild(all...)
+			for _, n := range c.Nodes {
+				require.NoError(t, recovery.Freeze(n.Home, epoch))
+			}
+			c.start(all...)
+			c.cannotDraft("mirror", acceptingLoss)
+			mirrored := m.certified()
+			m.start()
+			c.carryOut(c.draft(acceptingLoss))
+			c.awaitEpoch(epoch+1, all...)
+			require.Equal(t, mirrored+1, c.newestRoster().HandoversSince(epoch)[0].Outcome.Height)
+
+			for _, payer := range payers {
+				require.NoError(t, payer.sync(c.ctx))
+			}
+			c.await("every spend", func() bool { return c.health(0).Spends >= uint64(saved.Load()) })
+			m.awaitLevel(0)
+			require.EqualValues(t, saved.Load(), fixture.Must(c.fresh().Reader(c.Steward).Account(c.ctx, shop.Account)).Balance)
+			require.EqualValues(t, saved.Load(), m.audit().Spends)
+		})
+	}
 }

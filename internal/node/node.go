@@ -191,6 +191,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket protocol.ShortHas
 		Mirrors: folder.Config.Mirrors, Peers: peers, Members: n.members, Metrics: counts, Certified: n.replica.Certified, Submit: n.pipeline.Submit,
 	}
 	n.mirrors.LetIn(mesh)
+	peers.AskMirrors, n.monitor.Mirrors = n.recovery.Frozen, n.mirrors
 	mesh.Serve(membership.TopicClearance, n.pipeline.AnswerClearance)
 	n.members.Connect(mesh, peers, catchup.Serve(mesh, n.replica.Store, n.members.Roster, parts.EagerNews))
 	return nil

@@ -124,6 +124,8 @@ type Terms struct {
 	AcceptLoss bool
 	// Without names the nodes that take no part.
 	Without []string
+	// WithoutMirrors goes on though a mirror may have more blocks than the nodes.
+	WithoutMirrors bool
 }
 
 // PlanRecovery waits until the nodes are frozen and level, and returns the action that starts them afresh from there,
@@ -173,6 +175,12 @@ func (a Archives) plan(terms Terms) (action protocol.Action, err error) {
 			"bring back a lost disk, or read what it may cost in the runbook and order `tallyline committee recover --accept-loss`", strings.Join(a.Lost, ", "), committee.Quorum())
 	}
 	base, err := a.commonBase()
+	if !terms.WithoutMirrors && terms.AcceptLoss {
+		err = cmp.Or(a.checkMirrorsAnswer(), err)
+	}
+	if !terms.WithoutMirrors && err == nil {
+		err = a.checkMirrorsAreLevel(base)
+	}
 	if err != nil {
 		return action, err
 	}

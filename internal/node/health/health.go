@@ -17,6 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/node/mirror"
 	"ferrowmere.coop/tallyline/internal/node/pipeline"
 	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
@@ -44,6 +45,7 @@ type Monitor struct {
 	Members  *membership.Membership
 	Pipeline *pipeline.Pipeline
 	Recovery *recovery.Recovery
+	Mirrors  *mirror.Watcher
 	Load     *throttle.Load
 	Metrics  *metrics.Metrics
 	Lies     *metrics.Lies
@@ -95,7 +97,10 @@ func (m *Monitor) Health() api.Health {
 			health.State = api.NoQuorum
 		}
 	}
-	if health.Frozen = m.Recovery.Report(); m.Recovery.RolledBack() != nil {
+	if health.Frozen = m.Recovery.Report(); health.Frozen != nil {
+		health.Frozen.Mirrors = m.Mirrors.Heights()
+	}
+	if m.Recovery.RolledBack() != nil {
 		health.State = api.RolledBack
 	} else if health.Frozen != nil {
 		health.State = api.Recovering

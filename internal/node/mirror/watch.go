@@ -29,6 +29,20 @@ type Watcher struct {
 	Certified func() uint64
 	// Submit takes a certificate as evidence of a rollback, as it would from a device.
 	Submit func(ctx context.Context, evidence []byte) ([]byte, error)
+
+	heights sync.Map // of uint64, by peer.ID, for those that answered when last asked
+}
+
+// Heights is protocol.Frozen.Mirrors.
+func (w *Watcher) Heights() map[string]*uint64 {
+	heights := map[string]*uint64{}
+	for key, address := range w.Mirrors {
+		heights[address] = nil
+		if height, ok := w.heights.Load(peer.ID(key)); ok {
+			heights[address] = new(height.(uint64))
+		}
+	}
+	return heights
 }
 
 // LetIn lets the mirrors fetch from the node, and the node call them.
@@ -62,10 +76,14 @@ func (w *Watcher) watch(ctx context.Context, id peer.ID, behind *lag) error {
 		asking, cancel := context.WithTimeout(ctx, askPatience)
 		news, err := w.Peers.NewsOf(asking, id, roster)
 		cancel()
-		if err != nil || news.Certificate == nil {
+		if err != nil {
+			w.heights.Delete(id)
 			continue
 		}
-		behind.mirrorHas(news.Height())
+		w.heights.Store(id, news.Height())
+		if behind.mirrorHas(news.Height()); news.Certificate == nil {
+			continue
+		}
 		if err := w.Members.Follow(news.Roster.HandoversSince(roster.Epoch())...); err != nil {
 			return err
 		}
