@@ -56,7 +56,7 @@ func TestPeriodsAndTheSecretChangeWhileAPhoneIsAway(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("farm", "100.00", "phone")
 	shop := w.member("shop", "100.00", "till")
-	w.says(w.text("periods change STEWARD --grant-lifetime 48h --advance-percent 0"), "let new grants last 2 days; cap advances at 0%")
+	w.says(w.text("periods change STEWARD --grant-lifetime 48h --advance-percent 0"), "let a device pay for 2 days after each top-up; cap advances at 0%")
 	w.do("secret change STEWARD")
 	w.says(w.refused("node_not_ready", "rules change STEWARD --to 99").Message, "does not support those rules")
 

@@ -247,7 +247,7 @@ func TestAReferenceThatDoesNotFitBesideItsTillIsRefusedAndNotCut(t *testing.T) {
 func TestPaymentsSaysWhenTheNewestMayBeMissing(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")
-	warns := func() bool { return strings.Contains(w.text("payments --device till"), "Partly synced") }
+	warns := func() bool { return strings.Contains(w.text("payments --device till"), "History incomplete") }
 	w.equal("it warns after a whole sync", warns(), false)
 	statement := storage.NewValue[map[string]any](folder.History(w.path("till"))("statement"))
 	w.check(statement.Set(func(s *map[string]any) { *s = map[string]any{"behind": protocol.Time(1)} })) // as a sync in a rush leaves it

@@ -84,11 +84,16 @@ var ActionSpecs = []ActionSpec{{
 	Kind: OpenAccounts, fields: []field{openingsField}, By: ByClerk, says: sayOpenings, lists: listOpenings,
 }, {
 	Kind: SetLimit, fields: []field{accountField, amountField}, Button: "Set the limit", Prompt: "New credit limit",
-	says: func(a *Action) Sentence { return Sentence{"set the limit of ", a.Account, " to ", a.Amount} },
-}, {
-	Kind: SetAdvanceCap, fields: []field{accountField, amountField}, Button: "Set the cap", Prompt: "Most that may be advanced",
 	says: func(a *Action) Sentence {
-		return Sentence{"let the reserve advance at most ", a.Amount, " to ", a.Account}
+		if a.Account == Reserve {
+			return Sentence{"set the lending limit of ", a.Account, " to ", a.Amount}
+		}
+		return Sentence{"set the limit of ", a.Account, " to ", a.Amount}
+	},
+}, {
+	Kind: SetAdvanceCap, fields: []field{accountField, amountField}, Button: "Set the most advanced", Prompt: "Most that may be advanced",
+	says: func(a *Action) Sentence {
+		return Sentence{"let the cooperative advance at most ", a.Amount, " to ", a.Account}
 	},
 }, {
 	Kind: Suspend, fields: []field{accountField}, Button: "Suspend",
@@ -98,7 +103,7 @@ var ActionSpecs = []ActionSpec{{
 	says: func(a *Action) Sentence { return Sentence{"reinstate ", a.Account, ", and reopen it if it is closed"} },
 }, {
 	Kind: Pause, fields: []field{accountField}, By: ByRecoveryKey | ByPayingDevice,
-	says: func(a *Action) Sentence { return Sentence{"pause the refills of ", a.Account} },
+	says: func(a *Action) Sentence { return Sentence{"pause the top-ups of ", a.Account} },
 }, {
 	Kind: Resume, fields: []field{accountField}, By: ByRecoveryKey, Button: "Lift the pause",
 	says: func(a *Action) Sentence { return Sentence{"lift the pause on ", a.Account} },
@@ -172,7 +177,7 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: CloseAccount, fields: []field{accountField}, Button: "Close the account",
 	says: func(a *Action) Sentence {
-		return Sentence{"close ", a.Account, ", which ends its credit limit, its refills and its monthly dues"}
+		return Sentence{"close ", a.Account, ", which ends its credit limit, its top-ups and its monthly dues"}
 	},
 }, {
 	Kind: WriteOff, fields: []field{accountField, amountField, refField}, Button: "Write off", Prompt: "Advance and debt to write off",
@@ -401,7 +406,7 @@ func (s Sentence) String() string {
 	var text strings.Builder
 	for _, part := range s {
 		if id, ok := part.(AccountID); ok && id == Reserve {
-			part = "the reserve"
+			part = "the cooperative's account"
 		} else if ok {
 			part = "account " + id.String()
 		}

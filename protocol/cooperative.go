@@ -127,7 +127,7 @@ func ParseClaim(text string) (id SpendID, sale ShortHash, err error) {
 	}
 	digits, _ := hex.DecodeString(parts[2])
 	if copy(sale[:], digits); ClaimName(id, sale) != text {
-		return id, sale, Errorf(Malformed, "%q is mistyped; read the claim number off the payee's till again", text)
+		return id, sale, Errorf(Malformed, "%q is mistyped; read the receipt number off the payee's till again", text)
 	}
 	return id, sale, nil
 }
@@ -169,9 +169,6 @@ func sayLimits(a *Action) Sentence {
 
 func sayPayOut(a *Action) Sentence {
 	s := Sentence{"pay ", a.Amount, " from ", a.Account, " to ", a.To}
-	if a.Account == Reserve {
-		s[3] = "the cooperative's account"
-	}
 	if a.Ref != "" {
 		s = append(s, ", with the reference ", quoted(a.Ref))
 	}
@@ -184,7 +181,7 @@ func sayMakeGood(a *Action) Sentence {
 		s = slices.Replace(s, 2, 3, " from the payer, ", any(a.Account), ", to ")
 	}
 	if a.Sale != (ShortHash{}) {
-		s = append(s, ", whose claim number is ", ClaimName(a.Spend, a.Sale))
+		s = append(s, ", whose receipt number is ", ClaimName(a.Spend, a.Sale))
 	}
 	if a.Displaced {
 		s = append(s, ", on the stewards' word that another payment was confirmed under that number")

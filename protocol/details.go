@@ -64,8 +64,8 @@ func listCommittee(a *Action) []Table {
 	}
 	settings := Table{Columns: []string{"Setting", "From the handover on"}, Rows: [][]any{
 		{"Stewards who must sign", m.Threshold},
-		{"Grants last", m.GrantLifetime},
-		{"Claim window", m.ClaimWindow},
+		{"A top-up lasts", m.GrantLifetime},
+		{"A hold may be advanced after", m.ClaimWindow},
 		{"Cap on advances", fmt.Sprintf("%d%%", m.AdvancePercent)},
 		{"Receipts are sealed to", m.SealKey},
 		{"Version of the rules", m.Rules},

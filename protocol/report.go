@@ -44,13 +44,13 @@ var ReportSpecs = []ReportSpec{{
 		return left, v.Balance < 0 && left <= v.SetLimit/10 && !v.Closed
 	},
 }, {
-	Dormant, "Dormant", "Accounts that have been open for 90 days, and whose devices have had no refill in that time. Those with a device that only receives are left out.", "On devices", "balance",
+	Dormant, "Dormant", "Accounts that have been open for 90 days, and whose devices have had no top-up in that time. Those with a device that only receives are left out.", "On devices", "balance",
 	func(v *AccountView) (Amount, bool) {
 		till := slices.ContainsFunc(v.Devices, func(d DeviceView) bool { return d.ReceiveOnly && !d.Lost })
 		return v.Escrow, max(v.Opened, v.LastUsed()).Add(dormantAfter) <= v.Time && !v.Closed && !till
 	},
 }, {
-	InArrears, "In arrears", "Accounts that owe more dues than their free credit can pay.", "Dues owed", "-amount",
+	InArrears, "In arrears", "Accounts that owe more dues than they have free.", "Dues owed", "-amount",
 	func(v *AccountView) (Amount, bool) { return v.DuesOwed, v.InArrears() },
 }, {
 	WithBarred, "Barred", "Accounts with a device that was barred for cheating.", "On barred devices", "-amount",
@@ -58,12 +58,12 @@ var ReportSpecs = []ReportSpec{{
 		return v.escrowOf(func(d *DeviceView) bool { return d.BarredAt > 0 })
 	},
 }, {
-	WithLost, "Credit on lost devices", "Accounts with credit still set aside for a device that was reported lost.", "On lost devices", "-amount",
+	WithLost, "Money on lost devices", "Accounts with money still set aside for a device that was reported lost.", "On lost devices", "-amount",
 	func(v *AccountView) (Amount, bool) {
 		return v.escrowOf(func(d *DeviceView) bool { return d.Lost && d.Escrow > 0 })
 	},
 }, {
-	Unsettled, "Closed, not settled", "Closed accounts that still owe, have money left over, or have credit on a device.", "Owes", "-amount",
+	Unsettled, "Closed, not settled", "Closed accounts that still owe, have money left over, or have some on a device.", "Owes", "-amount",
 	func(v *AccountView) (Amount, bool) {
 		return max(0, v.Debt()), v.Closed && (v.Balance != 0 || v.Advanced+v.DuesOwed+v.Escrow > 0)
 	},

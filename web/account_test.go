@@ -222,7 +222,7 @@ func TestLong_HistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
 	}
 	c.Sync(tomsPhone)
 
-	ada.Press("See all your credit", "Credit on this device")
+	ada.Press("See all your spending money", "Money on this device")
 	ada.Type("How much", "300")
 	ada.Inspect("carry")
 	ada.Press("Set this amount")
@@ -256,7 +256,7 @@ func TestLong_HistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
 	ada.See("No signal", "On its way", "Confirmed")
 	require.Equal(t, "18.40", ada.Eval(`() => document.getElementById("balance").innerText`), "the balance counts the payment that is only saved")
 	ada.Inspect("home")
-	ada.Press("See all your credit")
+	ada.Press("See all your spending money")
 	ada.See("Stall tablet", "Not confirmed yet", "Credit limit")
 	ada.Inspect("funds")
 	ada.Press("Back", "History")

@@ -19,19 +19,19 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 	ada, bea := c.OpenAccount("Ada Thorne", 100_00).Account, readyMember(t, c, "Bea Marsh", 1_00)
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Monthly amount", "12")
 	d.Type("Percent of sales", "1.5")
 	d.Inspect("console-cooperative")
 	d.Press("Review the dues")
 	d.carryOut("Set every member's dues to 12.00 a month and 1.5% of sales")
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Amount from each member", "12")
 	d.Press("Review the charge")
 	d.carryOut("Charge every member 12.00 of dues now")
 	c.OpenAccount("Cy Reed", 0) // the next block collects the dues
 
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.See("Monthly dues")
 	d.Type("Payee's account number", ada.String())
 	d.Type("Amount to pay", "2")
@@ -76,7 +76,7 @@ func TestLong_AStewardMakesACheatedPayeeGood(t *testing.T) {
 	fork(t, c, c.OpenAccount("Ada Thorne", 400_00).Account, protocol.Reserve, bea.key.Account)
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Cheated or waiting payee's account", bea.key.Account.String())
 	d.Type("Amount not paid", "35")
 	d.Type("Payment's number", "2:1")
@@ -92,7 +92,7 @@ func TestLong_AFormFilledInAgainAfterNoAnswerLeadsToTheSameOrder(t *testing.T) {
 	ada := c.OpenAccount("Ada Thorne", 100_00).Account
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 	review := func() (address string) {
-		d.Press("Dues and funds")
+		d.Press("Cooperative's account")
 		d.Type("Amount from each member", "12")
 		d.Press("Review the charge")
 		d.See("of dues now")
@@ -141,7 +141,7 @@ func TestLong_AnAccountThatGotNoAnswerIsOpenedOnceHoweverOftenTheFormIsFilledIn(
 
 func (d *workstation) reviewAMonthNow(monthly string) (address string) {
 	d.t.Helper()
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Amount from each member", monthly)
 	d.Press("Review the charge")
 	d.See("of dues now")
@@ -210,7 +210,7 @@ func TestLong_AnOrderThatTheLedgerRefusesAsksForNoMoreSignatures(t *testing.T) {
 	c := up(t)
 	ada := c.OpenAccount("Ada Thorne", 0).Account
 	d := newWorkstation(t, c).signIn(c.StewardFile())
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Payee's account number", ada.String())
 	d.Type("Amount to pay", "2")
 	d.Type("Reference", "rent")
@@ -241,11 +241,11 @@ func TestLong_ALoweredLimitACapAndAClosingShowWhatIsStillOut(t *testing.T) {
 	d.Press("Set the limit")
 	d.carryOut("160.00 more than this limit is still out")
 	d.Press("Members")
-	d.See("100.00", "160.00 more is still out", "Cap pending")
+	d.See("100.00", "160.00 more is still out", "Daily maximum pending")
 	require.NotContains(t, d.Text(), "260.00")
 	d.Inspect("console-lowered-list")
 	d.Press("Ada Thorne")
-	d.See("160.00 more is still out", "Its cap of 20.00 a day is pending until it syncs. It can still pay up to 60.00.")
+	d.See("160.00 more is still out", "Its daily maximum of 20.00 is pending until it syncs. It can still pay up to 60.00.")
 	d.Inspect("console-lowered")
 	d.Press("Close the account")
 	d.See("Its devices can still pay up to 260.00 until they sync")
@@ -272,7 +272,7 @@ func TestLong_AHistoryHasNamesAndNotesAndGoesBackToItsStart(t *testing.T) {
 	d.See("Suspend Mill (" + mill.String() + ")")
 	d.Inspect("console-named-orders")
 
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.See("gift no. 119.")
 	d.Inspect("console-history")
 	d.Press("Show more")

@@ -19,7 +19,7 @@ func TestLong_AnOrderThatIsLeftOnTheScreenDoesNotPayWhatWasPaidMeanwhile(t *test
 	c.OpenAccount("Farm", 400_00)
 	c.Order(protocol.Action{Kind: protocol.ChargeDues, Amount: 100_00})
 	d := newWorkstation(t, c).signIn(c.StewardFile())
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Payee's account number", mill.String())
 	d.Type("Amount to pay", "60")
 	d.Type("Reference", "invoice 17")
@@ -37,7 +37,7 @@ func TestLong_AnOrderThatIsLeftOnTheScreenDoesNotPayWhatWasPaidMeanwhile(t *test
 
 	d.Resize(390, 844)
 	d.Inspect("console-not-paid")
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Payee's account number", mill.String())
 	d.Type("Amount to pay", "60")
 	d.Type("Reference", "invoice 17")

@@ -171,7 +171,7 @@ func TestLong_AnExpiredGrantIsRefusedAndThenRenewedWithNothingLost(t *testing.T)
 		await (await import("/wallet/sync.js")).sync();
 		return (await import("/wallet/state.js")).state.funds.held > 0;
 	}`)
-	ada.Press("See all your credit")
+	ada.Press("See all your spending money")
 	ada.See("Tied up", "Old tablet", "nobody has heard of yet")
 	ada.Inspect("held")
 }

@@ -78,7 +78,7 @@ func TestLong_TheFirstScreenSaysWhatIsOwedAndKeepsANameThatRunsTheOtherWayApart(
 		"names":     map[string]string{"10000216": "توم"},
 		"notices":   []any{map[string]any{"kind": "refused", "why": protocol.Forked, "amount": 5_00, "other": "10000216"}},
 	})
-	ada.See("Owed to the reserve\n100.00", "Dues owed\n30.00", "Yours to spend with signal\n70.00", "5.00 from \u2068توم\u2069 will not arrive")
+	ada.See("Advance to pay back\n100.00", "Dues owed\n30.00", "Yours to spend with signal\n70.00", "5.00 from \u2068توم\u2069 will not arrive")
 	ada.Inspect("home-advanced")
 }
 

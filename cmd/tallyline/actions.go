@@ -28,7 +28,7 @@ var actionCommands = []actionCommand{
 	{protocol.SetLimit, "account", "limit --charter FILE --key FILE --account NUMBER AMOUNT", []argument{amountArgument},
 		"Set an account's credit limit (stewards)", "Its devices can still pay what they carry until they sync. A debt above the new limit stays owed."},
 	{protocol.SetAdvanceCap, "account", "advance-cap --charter FILE --key FILE --account NUMBER AMOUNT", []argument{amountArgument},
-		"Set the most that the reserve may advance to an account (stewards)",
+		"Set the most that the cooperative may advance to an account (stewards)",
 		"Until this is set, it is the share of the credit limit that the charter names."},
 	{protocol.Suspend, "account", "suspend --charter FILE --key FILE --account NUMBER", nil,
 		"Stop an account's refills until it is reinstated (stewards)",
@@ -71,7 +71,7 @@ var actionCommands = []actionCommand{
 	// without (journal/grant-sizing.md, seed 11). It starts at 0 since an advance may never be
 	// repaid (journal/lost-devices.md). Fund it once the board has agreed what it can lose.
 	{protocol.SetLimit, "reserve", "fund --charter FILE --key FILE AMOUNT", []argument{amountArgument},
-		"Set the reserve's limit: the most that all advances together may come to",
+		"Set the cooperative's lending limit: the most that all advances together may come to",
 		"The cooperative may never get an advance back: the member may be lying, or the device\n" +
 			"may never turn up. At 0 it lends nothing, and held credit stays held."},
 }

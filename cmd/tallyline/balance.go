@@ -126,7 +126,7 @@ func (b balance) remarks() (remarks []string) {
 	}
 	add(b.TiedUp.Amount > 0, "%s is tied up on devices that are lost or expired, and may have made payments that nobody\n"+
 		"has heard of yet. What such a device has not spent comes back if it ever syncs.\n%s", b.TiedUp.Amount, b.prospects())
-	add(b.Advanced > 0, "%s of the balance is an advance from the reserve. It is paid back out of free credit\n"+
+	add(b.Advanced > 0, "%s of the balance is an advance from the cooperative. It is paid back out of free credit\n"+
 		"once it is no longer held.", b.Advanced)
 	add(b.BeyondLimit() > 0, "%s more than the limit is still out, from before the stewards lowered it. That falls as the\n"+
 		"devices sync and give credit back, and as the account is paid.", b.BeyondLimit())
@@ -141,16 +141,16 @@ func (b balance) remarks() (remarks []string) {
 func (b balance) prospects() string {
 	var text []string
 	if t := b.TiedUp; t.Advance > 0 {
-		text = append(text, fmt.Sprintf("From %s the reserve advances up to %s against it, when another device runs short:\n"+
+		text = append(text, fmt.Sprintf("From %s the cooperative advances up to %s against it, when another device runs short:\n"+
 			"use `sync --want` or `pay --fetch`.", when(t.From.Std()), t.Advance))
 	}
 	switch {
 	case b.TiedUp.Bound == client.ByCap:
 		text = append(text, fmt.Sprintf("This account's advances are capped at %s; only the stewards can allow more.", b.AdvanceCap))
 	case b.TiedUp.Bound == client.ByReserve && b.TiedUp.Advance > 0:
-		text = append(text, "That is all that the reserve has left.")
+		text = append(text, "That is all that the cooperative can still lend.")
 	case b.TiedUp.Bound == client.ByReserve:
-		text = append(text, "The reserve has nothing to lend, so there is no other way back unless the stewards fund it.")
+		text = append(text, "The cooperative has nothing to lend, so there is no other way back unless the stewards raise its lending limit.")
 	}
 	return strings.Join(text, "\n")
 }

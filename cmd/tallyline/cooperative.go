@@ -15,7 +15,7 @@ import (
 func payOutCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pay --charter FILE --key FILE --ref NAME ACCOUNT AMOUNT",
-		Short: "Pay someone from the cooperative's funds, or from what a closed account has left",
+		Short: "Pay someone from the cooperative's account, or from what a closed account has left",
 		Args:  cobra.ExactArgs(2),
 	}
 	from := cmd.Flags().String("from", protocol.Reserve.String(), "pay from the closed or vacant account with this `NUMBER`")
@@ -37,7 +37,7 @@ func makeGoodCommand() *cobra.Command {
 		Long: `Pay a payee, once, for a payment from a barred device, or one that waits.
 
 Read the amount and DEVICE:SEQ off the payee's own till: the committee cannot check the amount.
-If the device is barred, give the longer claim number that the till shows in place of DEVICE:SEQ.
+If the device is barred, give the longer receipt number that the till shows in place of DEVICE:SEQ.
 With --from, the device's own account pays, and any unpaid payment of a lost device will do.
 If the payment is confirmed after all, the money goes back.
 A number pays a payee once: for a second sale under the same number, use "cooperative pay".`,

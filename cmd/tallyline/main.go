@@ -29,7 +29,7 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 	section(root, "For stewards:", overviewCommand(), reportCommand(),
 		cli.Group("levy", "Set and charge the members' dues", setLevyCommand(), chargeDuesCommand()),
 		cli.Group("cooperative", "Pay from the cooperative's account", payOutCommand(), makeGoodCommand()),
-		cli.Group("reserve", "Fund the reserve, which advances what lost devices hold"),
+		cli.Group("reserve", "Set how much the cooperative's account may advance for what lost devices hold"),
 		proofCommand(), exportCommand(), verifyCommand(),
 		cli.Group("charter", "Found a ledger: make stewards' keys, and draft and sign its charter",
 			keygenCommand(), draftCharterCommand(), showCharterCommand(), signCharterCommand()),

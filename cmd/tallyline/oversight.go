@@ -18,7 +18,7 @@ type overview protocol.Overview
 func overviewCommand() *cobra.Command {
 	return online(&cobra.Command{
 		Use:   "overview --charter FILE --key FILE",
-		Short: "Show the whole ledger's totals: balances, holds, advances and the reserve",
+		Short: "Show the whole ledger's totals: balances, holds, advances and the cooperative's account",
 		Args:  cobra.NoArgs,
 	}, byStewards, func(s *session, _ []string) (cli.Result, error) {
 		totals, err := s.reader().Overview(s.ctx)
@@ -46,10 +46,10 @@ func (o overview) Text(w io.Writer) {
 		limit("Credit limits", o.Limits, o.BeyondLimits)
 		line("On devices", o.Escrow, "")
 		line("  of which held", o.Held, "in "+counted(o.Holds, "hold"))
-		limit("Reserve's limit", o.ReserveLimit, o.ReserveBeyondLimit)
+		limit("Lending limit", o.ReserveLimit, o.ReserveBeyondLimit)
 		line("  advanced", o.Advanced, "")
 		line("  free", o.ReserveFree, "")
-		line("Cooperative's funds", o.Funds, "")
+		line("Available to pay out", o.Funds, "")
 		line("Dues owed", o.DuesOwed, "members pay "+o.Levy.Describe().String())
 	})
 }

@@ -167,7 +167,7 @@ func (p payments) Text(w io.Writer) {
 	if p.lost {
 		fmt.Fprintln(w, "This device is lost or retired, so it is no longer told of the account's payments.")
 	} else if p.Behind {
-		fmt.Fprintln(w, "Partly synced: the newest payments may be missing, so a paid bill may seem owed, and one paid twice may not show. `tallyline sync --hand-in` fetches them.")
+		fmt.Fprintln(w, "History incomplete: the newest payments may be missing, so a paid bill may seem owed, and one paid twice may not show. `tallyline sync --hand-in` fetches them.")
 	}
 	if len(p.Made)+len(p.Received)+len(p.Owed)+len(p.Overpaid) == 0 {
 		fmt.Fprintln(w, "This device has made and received no payments lately.")
@@ -198,7 +198,7 @@ func (p payments) Text(w io.Writer) {
 			fmt.Fprintf(w, "Payment %s: %v.\n", spendName(r.SpendID), delay)
 		}
 		if r.Progress != device.Confirmed {
-			fmt.Fprintf(w, "If the stewards ask, the claim number of %s for %s is %s.\n", spendName(r.SpendID), r.Amount, protocol.ClaimName(r.SpendID, r.ShortHash()))
+			fmt.Fprintf(w, "If the stewards ask, the receipt number of %s for %s is %s.\n", spendName(r.SpendID), r.Amount, protocol.ClaimName(r.SpendID, r.ShortHash()))
 		}
 	}
 	for _, bill := range p.Owed {

@@ -6,7 +6,7 @@ import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
 import { moment, money, typed } from "../format.js";
 import { t } from "../language.js";
-import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf } from "../parts.js";
+import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf, screenName } from "../parts.js";
 import { explain, mayBeSaved } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { present } from "../shell.js";
@@ -77,7 +77,7 @@ export const refund = aboutPayment((original, signal) => {
 function payee({ account, stranger = false, name = stranger ? "" : attestedName(account) }) {
   const nickname = !stranger && knownName(account);
   const detail = [name && account, name ? t.pay.attested : t.pay.unattested, nickname && `“${nickname}”`];
-  return list([row({ badge: icon(name ? "shield" : "alert"), title: name || account, detail: detail.filter(Boolean).join(" · ") })]);
+  return list([row({ badge: icon(name ? "shield" : "alert"), title: (name && screenName(account, name)) || account, detail: detail.filter(Boolean).join(" · ") })]);
 }
 
 function confirm(draft, signal) {
