@@ -18,7 +18,7 @@ const (
 	Waiting   State = "waiting"
 	Ready     State = "ready"     // it has its signatures, and nobody has got it through yet
 	Withdrawn State = "withdrawn" // no signature on it counts any more
-	Declined  State = "declined"  // by so many that it can never have enough signatures
+	Declined  State = "declined"  // by so many that too few are left to sign it
 	Expired   State = "expired"
 	Refused   State = "refused"
 	Done      State = "done"
@@ -63,8 +63,9 @@ func (p *Proposal) PartDone() int {
 }
 
 // CanWithdraw reports whether key's signature counts on any of the orders that may yet be carried out.
+// A declined one may, if the stewards lower the threshold.
 func (p *Proposal) CanWithdraw(key protocol.PublicKey) bool {
-	return p.State.Open() && slices.ContainsFunc(p.pending, func(o *protocol.Order) bool { return o.SignedBy(key) })
+	return (p.State.Open() || p.State == Declined) && slices.ContainsFunc(p.pending, func(o *protocol.Order) bool { return o.SignedBy(key) })
 }
 
 // DeclinedBy names the stewards who have declined all that is undecided of it, or withdrawn from that, which is the same to the ledger.
@@ -206,7 +207,7 @@ func isOutdated(roster *protocol.Roster, since protocol.Point, epoch uint32) boo
 // Own returns a proposal by key that asks the same as orders, and still has its signature, or nil.
 func (in Inbox) Own(key protocol.PublicKey, orders Orders) *Proposal {
 	for _, p := range in.Proposals {
-		if p.By == key && p.CanWithdraw(key) && p.Orders.AsksSame(orders) {
+		if p.By == key && p.State.Open() && p.CanWithdraw(key) && p.Orders.AsksSame(orders) {
 			return p
 		}
 	}

@@ -155,8 +155,8 @@ function signatures(paper) {
   return section(words.signatures,
     facts(...bylaws.stewards.map(({ name }) => [name, state(name)]), ...awaited.map((name) => [words.newSteward(name), state()])),
     h("p.small.soft", {}, words.signedOf(signedBy.length, bylaws.threshold)),
+    canWithdraw && step(words.withdraw, "withdraw", id),
     isOpen(paper) && [
-      canWithdraw && step(words.withdraw, "withdraw", id),
       h("p.small.soft", {}, words.offline),
       h("div.buttons", {}, saveFile(id, ""), openFile()),
     ],
