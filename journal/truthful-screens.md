@@ -34,3 +34,9 @@ So the ledger counts under any rules, and the checkpoint's version went up. That
 - `spends` told a device of any spend by its siblings, given only a number. Counting upwards would have read the wages.
 - A till noticed a sale with no receipt by watching the balance. A till for staff now asks for the newest line instead. A released wallet cannot, so it shows a balance of 0.00, and notices such a sale only at its next sync.
   Refusing released tills their updates would have hidden that figure, but stopped them settling receipts.
+
+## Tried against the released programs
+
+Four released nodes were replaced one at a time, under version 1. After each, the reports on trade and dormant accounts, the overview, and a staff till's statement and account were as before.
+The report `closed` worked from the second new node on. The warning of a used reference came from the third on; until then the order said that the nodes were too old to tell.
+Under version 2, a released command-line till for staff read only its sale and settled a receipt, and a released leaver gave its grant back in one sync. No released wallet was tried.

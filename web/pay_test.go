@@ -256,6 +256,7 @@ func TestANewcomerPaysFromOneDemoWindowToAnother(t *testing.T) {
 	demo.Inspect("demo")
 	open := func(name string) *member {
 		m := &member{t: t, Page: browser.Open(demo.Eval(`(name) => document.querySelector("a[aria-label$=" + name + "]").href`, name))}
+		m.See("Does it replace a device") // as a person does, long before pressing
 		m.Press("Start")
 		m.See(name, "Up to date", "This browser may erase the wallet")
 		return m
