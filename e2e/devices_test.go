@@ -172,7 +172,7 @@ func TestTheRecoveryKeyReplacesDeadDevicesAndBalanceSaysWhatIsTiedUp(t *testing.
 	w.refused("unknown_device", add+"new --replace %d --replace 4000000", ids[0])
 	w.do(add+"new --replace %d --replace %d", ids[1], ids[2])
 	w.equal("the devices", w.devicesOf("farm"), "Phone Phone 4 Phone 5 new*")
-	w.says(w.text("balance --device new"), "30.00 is tied up", "if it ever syncs", "reserve has nothing to lend")
+	w.says(w.text("balance --device new"), "30.00 is tied up", "if it ever syncs", "cooperative has nothing to lend")
 
 	w.do(add + "newer --replace all")
 	w.equal("the devices", w.devicesOf("farm"), "newer*")

@@ -237,7 +237,7 @@ func TestLong_TheConsoleShowsAPartThatIsDoneAndRevivesAWithdrawnProposal(t *test
 	benFile, ben := stewardKeyFile(t)
 	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
 		charter.Threshold = 2
-		charter.Stewards = append(charter.Stewards, protocol.Steward{Name: "Ben", Key: protocol.PublicKeyOf(ben)})
+		charter.Stewards = append(charter.Stewards, protocol.Steward{Name: "Ben", Key: protocol.PublicKeyOf(ben)}, protocol.Steward{Name: "Cy", Key: protocol.PublicKey{1}})
 		charter.Sign(ben)
 	}, "--no-demo")
 	open := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Mill", Limit: 1_00}}}

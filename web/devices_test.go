@@ -132,7 +132,7 @@ func TestLong_WithNoSignalARequestIsPaidInPartsAndThePayeeAddsThemUp(t *testing.
 	ada.allConfirmed()
 	ada.draft(stall.key.Account, "900.00", "")
 	ada.Press("Make this my main device")
-	ada.See("is set to 70.00")
+	ada.See("is set to have 70.00")
 	ada.Inspect("offer-main")
 	ada.Press("Make this my main device")
 	ada.See("Your devices")
