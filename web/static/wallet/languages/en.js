@@ -267,7 +267,7 @@ export default {
     receiptLabel: "QR code of the receipt",
     saved: "The cooperative confirms it when either of you has signal. Do not pay again, even if they cannot check it yet.",
     confirmed: "The cooperative has confirmed this payment. It is final.",
-    madeGood: "The cooperative has paid you for this, from its own funds or from the payer’s account. That is a line of its own in your history.",
+    madeGood: "The cooperative has paid you for this, from its own account or from the payer’s. That is a line of its own in your history.",
     from: "From account",
     to: "To account",
     when: "When",

@@ -106,7 +106,7 @@ export default {
     elsewhere: "Tu dinero para gastar está en tus otros dispositivos",
     allTiedUp: "Tu dinero para gastar está retenido en un dispositivo perdido o ausente",
     atLimit: (amount) => `No tendrás más dinero para gastar hasta que tu saldo supere ${amount}`,
-    seeAll: "Ver todo tu dinero para gastar",
+    seeAll: "Ver tu dinero para gastar",
     pay: "Pagar",
     getPaid: "Cobrar",
     recent: "Pagos recientes",
