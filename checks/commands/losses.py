@@ -115,11 +115,15 @@ class Story(Person):
         self.snapshot()
         handover()
         ada, drafts = self.open(100_00)[0], {}
-        if offline:
+        if offline:  # Only the committee knows whose a number is, so the drafter must find a network.
             self.stop()
+            if "error" not in w.run(["account", "limit", "9000", "--account", ada, "--draft", self.fresh("order"), "--timeout", "2s", *STEWARDS]):
+                yield "an order that names a number was drafted with no network"
+            self.start()
+            w.await_ready()
         for what in ["replace-recovery", "--new", self.fresh("key")], ["limit", "9000"]:
             drafts[what[0]] = self.fresh("order") + ".json"
-            w.must(["account", *what, "--account", ada, "--draft", drafts[what[0]], "--timeout", "2s" if offline else "30s", *STEWARDS])
+            w.must(["account", *what, "--account", ada, "--draft", drafts[what[0]], *STEWARDS])
         self.lose(again)
         bo, recovery = self.open(100_00)
         if bo == ada and handover != self.lose:
