@@ -116,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // runOnce opens the node's store and its peers' port, and runs it until it must stop or start over.
-func runOnce(ctx context.Context, config Config, ticket protocol.ShortHash) (err error) {
+func runOnce(ctx context.Context, config Config, ticket *recovery.Ticket) (err error) {
 	started, folder, parts := time.Now(), config.Home, config.Parts
 	roster, err := membership.LoadRoster(folder)
 	if err != nil {
@@ -153,7 +153,7 @@ func runOnce(ctx context.Context, config Config, ticket protocol.ShortHash) (err
 }
 
 // wire makes the rest of the parts, gives each what it uses, and only then links the node to its peers.
-func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket protocol.ShortHash) (err error) {
+func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket *recovery.Ticket) (err error) {
 	folder, log, parts := n.config.Home, n.config.Log, n.config.Parts
 	gate, counts := admission.NewGate(), metrics.New()
 	lies := &metrics.Lies{Metrics: counts, Log: log, NameOf: n.members.NameOf}

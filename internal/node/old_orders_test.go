@@ -257,3 +257,16 @@ func TestLong_ARestoredDiskCountsAsOldUntilItsNodeHasVoted(t *testing.T) {
 	c.awaitEpoch(2, 0, 1, 2, 3)
 	require.NoError(t, m.sync(c.ctx))
 }
+
+// The node's record of its votes goes while its process, and so its ticket, lives on.
+func TestLong_ATicketVouchesForItsNodeOnlyOnce(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	c.recover(keepingAll)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	c.freeze(0)
+	c.awaitLevel(0)
+	require.NoError(t, os.RemoveAll(c.Nodes[0].EngineDir()))
+	fixture.Must(recovery.Thaw(c.Nodes[0].Home, c.newestRoster()))
+	c.awaitEpoch(1, 0)
+	require.True(t, c.logged(0, "will not vote on blocks in flight"))
+}

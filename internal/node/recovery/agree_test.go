@@ -25,7 +25,7 @@ func oneBlock() *history {
 
 // orderFor is what the stewards would sign for a node, but for some change.
 func orderFor(s *sitting, change func(*protocol.Action)) *protocol.Order {
-	action := protocol.Action{Kind: protocol.Recover, Committee: same, Plan: &protocol.Plan{Base: s.own, Rank: 5, Tickets: []protocol.ShortHash{s.host.Ticket}}}
+	action := protocol.Action{Kind: protocol.Recover, Committee: same, Plan: &protocol.Plan{Base: s.own, Rank: 5, Tickets: []protocol.ShortHash{s.host.Ticket.id}}}
 	if change != nil {
 		change(&action)
 	}

@@ -90,7 +90,7 @@ func (r *Recovery) Report() *protocol.Frozen {
 		return nil
 	}
 	roster := r.host.Roster()
-	report, pledged := &protocol.Frozen{Ticket: r.host.Ticket, Bases: []protocol.Base{}}, r.pledgeFor(roster.Epoch())
+	report, pledged := &protocol.Frozen{Ticket: r.host.Ticket.id, Bases: []protocol.Base{}}, r.pledgeFor(roster.Epoch())
 	if order := pledged.promised(); order != nil {
 		report.Promised = protocol.Command{Order: order}.Encode(roster.Ledger)
 	}
@@ -188,7 +188,7 @@ func (s *sitting) consider(order *protocol.Order) error {
 	}
 	p := s.pledgeFor(epoch)
 	if !slices.Contains(p.named, id) {
-		if !slices.Contains(plan.Tickets, s.host.Ticket) {
+		if !slices.Contains(plan.Tickets, s.host.Ticket.id) {
 			return signAgain("the order leaves it out, or it has been restarted since the draft")
 		}
 		p.named = append(slices.Clip(p.named[max(len(p.named)+1-maxNamed, 0):]), id)

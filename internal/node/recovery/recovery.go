@@ -63,8 +63,8 @@ type Host struct {
 	Peers *catchup.Peers
 	Log   *slog.Logger
 	Clock func() time.Time // nil for the machine's
-	// Ticket is from NewTicket, and lasts as long as the process.
-	Ticket protocol.ShortHash
+	// Ticket outlasts starting over.
+	Ticket *Ticket
 
 	Roster    func() *protocol.Roster
 	Tip       func() Tip
@@ -86,10 +86,17 @@ type Host struct {
 	Replay func(context.Context, *catchup.Span) error
 }
 
-// NewTicket draws a ticket: see protocol.Frozen.
-func NewTicket() (ticket protocol.ShortHash) {
-	rand.Read(ticket[:])
-	return ticket
+// A Ticket lasts as long as a node's process: see protocol.Frozen.
+type Ticket struct {
+	id      protocol.ShortHash
+	entered uint32 // the last epoch in which the process was let vote, and so may have
+}
+
+// NewTicket draws a ticket.
+func NewTicket() *Ticket {
+	t := new(Ticket)
+	rand.Read(t.id[:])
+	return t
 }
 
 // A Tip is where a node's archive ends.
@@ -281,6 +288,7 @@ func (r *Recovery) Enter() error {
 			return err
 		}
 	}
+	r.host.Ticket.entered = roster.Epoch()
 	if pledged == nil || pledged.epoch >= roster.Epoch() {
 		return nil
 	}
@@ -289,16 +297,16 @@ func (r *Recovery) Enter() error {
 	return r.dropPledge()
 }
 
-// isNamedInArchive reports whether the order that began the newest epoch has this process's ticket.
+// isNamedInArchive reports whether the order that began the newest epoch has this process's ticket, which has not been used there.
 func (r *Recovery) isNamedInArchive(roster *protocol.Roster) bool {
-	if roster.BeginningOrder() == (protocol.ShortHash{}) {
+	if roster.BeginningOrder() == (protocol.ShortHash{}) || r.host.Ticket.entered >= roster.Epoch() {
 		return false
 	}
 	raw, _ := r.host.Store.Block(roster.HandoversSince(roster.Epoch() - 1)[0].Outcome.Height)
 	block, err := protocol.DecodeBlock(raw) // If it cannot be read, the node only sits out.
 	return err == nil && slices.ContainsFunc(block.Commands, func(raw []byte) bool {
 		order := plannedOrder(roster.Ledger, raw)
-		return order != nil && slices.Contains(order.Action.Plan.Tickets, r.host.Ticket)
+		return order != nil && slices.Contains(order.Action.Plan.Tickets, r.host.Ticket.id)
 	})
 }
 

@@ -39,6 +39,8 @@ const (
 
 	askEvery    = 200 * time.Millisecond
 	callTimeout = time.Minute
+	// longestPause is between two looks at a tail that was refused. Its cause may be put right, and a draft waits 30 s.
+	longestPause = 20 * time.Second
 )
 
 // reviewTails shows the peers where this node's archive ends, and checks their tails, until ctx ends.
@@ -64,18 +66,25 @@ func (s *sitting) reviewTails(ctx context.Context) error {
 
 // review keeps each sound tail that one peer shows.
 func (s *sitting) review(ctx context.Context, from peer.ID) {
-	// An honest node shows a few. A liar could go on showing new ones, to waste this node's time and fill its disk.
-	for pause := askEvery; ctx.Err() == nil; throttle.Sleep(ctx, askEvery) {
+	for afterKeeping, afterRefusing := askEvery, askEvery; ctx.Err() == nil; throttle.Sleep(ctx, askEvery) {
 		tip, err := s.tipOf(ctx, from)
 		if err != nil || tip.Height <= s.own.Height || s.hasTail(*tip) {
 			continue
 		}
-		if err := s.keepTail(ctx, from, *tip); err != nil && ctx.Err() == nil {
-			s.host.Log.Warn("passing over a peer's last blocks for now", "peer", from, "error", err)
+		if err := s.keepTail(ctx, from, *tip); err == nil {
+			throttle.Sleep(ctx, afterKeeping)
+			afterKeeping += afterKeeping / 2 // An honest node shows a few. A liar could go on showing new ones, to fill the disk.
+		} else if ctx.Err() == nil {
+			s.host.Log.Warn("passing over a peer's last blocks for now", "peer", s.nameOf(from), "error", err)
+			throttle.Sleep(ctx, afterRefusing)
+			afterRefusing = min(afterRefusing+afterRefusing/2, longestPause)
 		}
-		throttle.Sleep(ctx, pause)
-		pause += pause / 2
 	}
+}
+
+func (s *sitting) nameOf(id peer.ID) string {
+	committee := s.roster.Committee()
+	return committee.Nodes[committee.Index(protocol.PublicKey(id))].Name
 }
 
 func (s *sitting) hasTail(tip protocol.Base) bool {
