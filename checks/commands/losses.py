@@ -110,14 +110,16 @@ class Story(Person):
         yield from self.settle(shop, till, amounts, "after the loss")
 
     def lost_draft(self, handover=lambda: None, offline=False, again=False):
-        """Ada's account is opened, and orders are drafted for it. All that is lost. Bo's account gets her number only if a recovery was lost too."""
+        """Ada's account is opened, and orders are drafted for it. All that is lost. Bo's account then gets her number:
+        by itself only if a recovery was lost too, and otherwise by the stewards' order."""
         w = self.w
         self.snapshot()
         handover()
         ada, drafts = self.open(100_00)[0], {}
         if offline:  # Only the committee knows whose a number is, so the drafter must find a network.
             self.stop()
-            if "error" not in w.run(["account", "limit", "9000", "--account", ada, "--draft", self.fresh("order"), "--timeout", "2s", *STEWARDS]):
+            said = w.run(["account", "limit", "9000", "--account", ada, "--draft", file := self.fresh("order"), "--timeout", "2s", *STEWARDS])
+            if "error" not in said or os.path.exists(w.path(file)):
                 yield "an order that names a number was drafted with no network"
             self.start()
             w.await_ready()
@@ -128,8 +130,10 @@ class Story(Person):
         bo, recovery = self.open(100_00)
         if bo == ada and handover != self.lose:
             yield "a lost member's number was given to another"
-        if bo != ada and handover == self.lose:
-            yield "the number was not given again, so this shows nothing"
+        if bo != ada:  # An order for a vacant number would be refused whether or not the loss had voided it.
+            bo, file = ada, self.fresh("bo") + ".recovery"
+            w.must(["account", "open", "--number", ada, "--name", self.fresh("Bo "), "--limit", "100", "--recovery", file, *STEWARDS])
+            recovery = [*CHARTER, "--recovery", file, "--account", ada]
         for limit in range(20):  # The new history must grow higher than the lost one, and no order of Bo's may be in the way.
             w.must(["account", "limit", "--account", self.bystander, str(limit), *STEWARDS])
         before = w.must(["balance", *recovery])
