@@ -153,6 +153,9 @@ func (d decision) transfer() transfer {
 func (m *Market) judgeDecisions(h history, barred map[protocol.DeviceID]bool) {
 	unseen := map[transfer]int{}
 	for _, d := range m.decisions {
+		if d.Kind == protocol.ChargeDues {
+			d.Amount = 0 // Members pay that, as judgeDues checks, and the cooperative pays nothing.
+		}
 		amount, funds, debt := int64(d.Amount), h.funds(d.window), h.debt(d.Account, d.window)
 		deserved := map[protocol.Code]bool{
 			protocol.OK:               amount <= funds.most && (d.Kind != protocol.WriteOff || amount <= debt.most) && (d.Kind != protocol.MakeGood || barred[d.Spend.Device] || m.mayWait(d.Spend)),
