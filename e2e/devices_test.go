@@ -174,7 +174,7 @@ func TestTheRecoveryKeyReplacesDeadDevicesAndBalanceSaysWhatIsTiedUp(t *testing.
 	w.refused("unknown_device", add+"new --replace %d --replace 4000000", ids[0])
 	w.do(add+"new --replace %d --replace %d", ids[1], ids[2])
 	w.equal("the devices", w.devicesOf("farm"), "Phone Phone 4 Phone 5 new*")
-	w.says(w.text("balance --device new"), "30.00 is tied up", "if it ever syncs", "reserve has nothing to lend")
+	w.says(w.text("balance --device new"), "30.00 is tied up", "if it ever syncs", "cooperative has nothing to lend")
 
 	w.do(add + "newer --replace all")
 	w.equal("the devices", w.devicesOf("farm"), "newer*")
@@ -249,7 +249,7 @@ func TestAReferenceThatDoesNotFitBesideItsTillIsRefusedAndNotCut(t *testing.T) {
 func TestPaymentsSaysWhenTheNewestMayBeMissing(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")
-	warns := func() bool { return strings.Contains(w.text("payments --device till"), "Partly synced") }
+	warns := func() bool { return strings.Contains(w.text("payments --device till"), "History incomplete") }
 	w.equal("it warns after a whole sync", warns(), false)
 	d := fixture.Must(device.Open(folder.Open(w.path("till")), device.Config{Roster: w.Roster}))
 	w.check(d.Keep(nil, func(t *sales.Table) { t.Behind = 1 })) // as a sync in a rush leaves it

@@ -134,3 +134,13 @@ func TestABillWithThousandsOfPartsCostsLinearWork(t *testing.T) {
 	require.Less(t, gets, 20*1000)
 	require.Equal(t, "-999.00", b.play(step{"till", "owes"}))
 }
+
+func TestATillForStaffDropsTheLinesThatItFetchedBeforeItWasLimitedToSales(t *testing.T) {
+	b := newBusyTill(t)
+	b.hear(10, b.newRef)
+	view := b.live.Account(b.accounts["shop"])
+	view.SalesOnly = true
+	require.NoError(t, b.Device.KeepAccount(view))
+	require.Empty(t, b.search(b.phone, false))
+	require.True(t, fixture.Must(b.Summary()).Behind)
+}

@@ -171,7 +171,7 @@ func TestLong_AnExpiredGrantIsRefusedAndThenRenewedWithNothingLost(t *testing.T)
 		await (await import("/wallet/sync.js")).sync();
 		return (await import("/wallet/state.js")).state.funds.held > 0;
 	}`)
-	ada.Press("See all your credit")
+	ada.Press("See all your spending money")
 	ada.See("Tied up", "Old tablet", "nobody has heard of yet")
 	ada.Inspect("held")
 }
@@ -256,6 +256,7 @@ func TestANewcomerPaysFromOneDemoWindowToAnother(t *testing.T) {
 	demo.Inspect("demo")
 	open := func(name string) *member {
 		m := &member{t: t, Page: browser.Open(demo.Eval(`(name) => document.querySelector("a[aria-label$=" + name + "]").href`, name))}
+		m.See("Does it replace a device") // as a person does, long before pressing
 		m.Press("Start")
 		m.See(name, "Up to date", "This browser may erase the wallet")
 		return m

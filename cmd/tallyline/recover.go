@@ -34,6 +34,9 @@ confirmed and that no archive holds are then lost; read the runbook first.`,
 	var terms steward.Terms
 	cmd.Flags().BoolVar(&terms.AcceptLoss, "accept-loss", false, "go on although confirmations may be lost")
 	cmd.Flags().StringArrayVar(&terms.Without, "without", nil, "the `NAME` of a node that will not take part")
+	// --without-mirrors lets a recovery go on when a mirror is gone. It is off since the mirror may alone hold confirmed
+	// blocks. Turn it on once that mirror is known to be lost (journal/mirrors.md).
+	cmd.Flags().BoolVar(&terms.WithoutMirrors, "without-mirrors", false, "do not wait for the blocks of a mirror that is ahead, or out of reach")
 	cli.Require(cmd, "draft")
 	return online(cmd, byStewards, func(s *session, _ []string) (cli.Result, error) {
 		transport := dial.New(dial.Options{})
@@ -58,7 +61,7 @@ type recovered struct {
 func (r recovered) Text(w io.Writer) {
 	fmt.Fprintf(w, "Epoch %d has begun.\n", r.Epoch)
 	if r.Again {
-		fmt.Fprintln(w, "This order only finished a handover that was under way. Unless `status` soon shows the nodes ready, freeze them in the new epoch, and sign again.")
+		fmt.Fprintln(w, "This order only finished a handover that was under way. If any disk was put back, or `status` does not soon show the nodes ready, freeze them in the new epoch, and sign again.")
 	}
 }
 

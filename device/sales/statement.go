@@ -75,11 +75,24 @@ func (t *Table) Hear(view *protocol.AccountView, change func(*Heard)) {
 	h := t.LastHeard()
 	change(&h)
 	if old := h.Account; view != nil && (old == nil || old.Height <= view.Height || old.Time < view.Time) {
+		if view.SalesOnly && old != nil && !old.SalesOnly {
+			t.unlist()
+		}
 		h.Account, h.Balance, h.Tip = view, view.Balance, t.tipIn(view)
 	}
 	value, _ := json.Marshal(h) // it has nothing that JSON cannot hold
 	t.store.Put([]byte{theAccount}, value)
 	t.opened = nil // so that even an idle account has a head, which says in what epoch this was heard
+}
+
+// unlist starts the statement afresh, for a till for staff that may no longer see all that it has fetched.
+func (t *Table) unlist() {
+	for s := range t.all() {
+		if !s.Has(Shown | Counted) {
+			t.remove(s)
+		}
+	}
+	t.Statement = Statement{Epoch: t.Epoch, Behind: 1}
 }
 
 func (t *Table) tipIn(view *protocol.AccountView) uint64 {
