@@ -16,8 +16,9 @@ type lostPhone struct {
 	shop, mill, friend, phone keptDevice
 }
 
-func newLostPhone(t *testing.T) *lostPhone {
-	w := newBackedUp(t)
+func newLostPhone(t *testing.T) *lostPhone { return lostPhoneIn(newBackedUp(t)) }
+
+func lostPhoneIn(w *backedUp) *lostPhone {
 	x := &lostPhone{backedUp: w, shop: w.open(0), mill: w.open(0), friend: w.open(0), phone: w.open(10_00)}
 	w.taken.Store(true)
 	x.raiseLimit()

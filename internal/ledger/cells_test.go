@@ -532,7 +532,10 @@ func TestALostDirectOrderIsVoidForAnAccountThatWasOpenedJustBeforeTheLedgerResum
 }
 
 func TestOrdersOfEveryLifeCanBeGivenAfterALossAtOnceAndWeeksLater(t *testing.T) {
-	underVersion1(t) // which lets a draft with no network name a newcomer
+	underEachVersion(t, ordersOfEveryLifeAfterALoss)
+}
+
+func ordersOfEveryLifeAfterALoss(t *testing.T) {
 	w := newWorld(t)
 	ada := w.open(1000, 0)
 	equal(t, w.apply(acceptLoss()).Code, p.OK)
@@ -546,7 +549,11 @@ func TestOrdersOfEveryLifeCanBeGivenAfterALossAtOnceAndWeeksLater(t *testing.T) 
 			equal(t, w.apply(coop.OrderAfter(w.Point(), p.Action{Kind: p.Pause, Account: ada.id}, w.now.Add(life), ada.recovery)).Code, p.OK)
 		}
 		draft := offline(handover, p.Action{Kind: p.SetLimit, Account: w.open(1000, 0).id}, w.now.Add(p.DraftLife))
-		equal(t, w.apply(draft).Code, p.OK)
+		want := p.Superseded
+		if w.Rules() == 1 { // which lets a draft with no network name a newcomer
+			want = p.OK
+		}
+		equal(t, w.apply(draft).Code, want)
 	}
 }
 

@@ -30,6 +30,12 @@ func underVersion1(t *testing.T) {
 	t.Cleanup(func() { coop = newest })
 }
 
+// underEachVersion runs a test under the first rules and under the newest. It must not be parallel.
+func underEachVersion(t *testing.T, test func(*testing.T)) {
+	t.Run("version 1", func(t *testing.T) { underVersion1(t); test(t) })
+	t.Run("the newest version", test)
+}
+
 // nextCommittee is that of epoch 1, with the founding rules.
 func nextCommittee() *p.Committee {
 	next := fixture.Committee(1, 4)
