@@ -73,7 +73,7 @@ func (e *errand) hangUp() {
 func (a *actor) comeBack(ctx context.Context, last *errand) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.stayAway(); last.appointment == nil || a.lost {
+	if a.stayAway(); last.waiter == nil || a.lost { // an errand that failed still has the appointment that it came for
 		return
 	}
 	next := &errand{action: workload.Sync, step: last.step, unplanned: true, appointment: last.appointment, line: last.line}

@@ -260,6 +260,6 @@ func (a *actor) reconnect(ctx context.Context, c *client.Client, d *phone.Phone,
 	if had := before.Waiting - len(r.Settled.Paid) - len(r.Settled.Refused); err == nil && had > 0 && !e.informed.IsZero() {
 		a.sampleWaiting(d, had)
 	}
-	e.appointment = nil
+	e.appointment, e.waiter = nil, nil
 	return r, err
 }
