@@ -220,6 +220,37 @@ func TestASpendIsShownOnlyToItsPayerAndPayeeAndOnlyFromItsHeight(t *testing.T) {
 	}
 }
 
+func TestAGenerationIsReadWhileItIsWrittenOut(t *testing.T) {
+	m := newModel(rand.New(rand.NewPCG(15, 16)), 45)
+	x := m.open(t, vfs.NewMem(), DefaultGeneration)
+	defer x.Close()
+	require.NoError(t, errors.Join(m.addTo(x, 15), x.Flush(), m.addTo(x, 30), x.Await(t.Context(), 30)))
+	write := x.endGeneration()
+	for _, step := range []func() error{func() error { return m.addTo(x, 45) }, write} {
+		require.NoError(t, step())
+		m.checkSpends(t, x, 45)
+		for i := range 2 * accounts {
+			q := protocol.Query{Height: 45, Account: apart * protocol.AccountID(i/2), Limit: 7, Newest: i%2 == 0}
+			got, err := readStatement(q, x)
+			require.NoError(t, err)
+			require.True(t, slices.Equal(got, m.statement(q)), "account %d", q.Account)
+		}
+	}
+}
+
+// A page that was merely passed over would make a confirmed spend look unconfirmed.
+func TestADamagedPageEndsTheIndexAndTellsNoFate(t *testing.T) {
+	x := openIndex(t, vfs.NewMem(), 1)
+	defer x.Close()
+	run := protocol.NewSegment(7, 1, protocol.Hash{}, []protocol.Entry{{To: 2, Amount: 5, Ref: "eggs"}})
+	require.NoError(t, errors.Join(x.Add(&protocol.Block{Height: 1}, []protocol.Posting{{Height: 1, Account: 1, Accounts: 3, Run: run}}), x.Flush()))
+	_, err := x.pages.WriteAt([]byte("x"), x.written-1)
+	require.NoError(t, err)
+	q := &protocol.Query{Height: 1, Account: 2, Spends: []protocol.SpendID{{Device: 7, Seq: 1}}}
+	require.ErrorIs(t, x.Tell(t.Context(), q, confirmed(q.Spends)), ErrDamaged)
+	require.ErrorIs(t, x.Err(), ErrDamaged)
+}
+
 func (m *model) checkSpends(t *testing.T, x *Index, height uint64) {
 	for account := range protocol.AccountID(accounts) {
 		q := protocol.Query{Height: height, Account: apart * account}
