@@ -259,3 +259,19 @@ func TestATillKeepsOnlyTheNewestRivals(t *testing.T) {
 	require.Len(t, rivals, maxRivals)
 	require.EqualValues(t, 3, rivals[0].Amount)
 }
+
+// As when a payer whose device was lost with some blocks regains its number, and syncs.
+func TestARefusedReceiptIsAskedAboutAgainOnceTheStatementHasIt(t *testing.T) {
+	for _, then := range []Progress{Confirmed, Refused} { // it may be a forged copy of a true payment
+		_, payer, shop := newPair(t)
+		r := fixture.Must(shop.Receive(payer.pay(shop, 30).Receipt))
+		shop.settle(Refused, r)
+		payer.sync()
+		shop.statement()
+		require.Empty(t, fixture.Must(shop.Notices()))
+		require.Len(t, fixture.Must(shop.Unsettled()), 1)
+		shop.settle(then, r)
+		require.Equal(t, then, fixture.Must(shop.Receipts())[0].Progress)
+		require.Zero(t, fixture.Must(shop.Status()).Waiting)
+	}
+}

@@ -31,3 +31,5 @@ Nothing was indexed. In Chromium at a quarter of its speed, a till whose account
 - A request's row was first dated by the till's last sync. A till that had been offline for two weeks then dropped its new requests at the next sync.
 - After damage, a till first doubted every receipt whose grant was older, which is every customer for up to two weeks. A request that was made since is now exempt.
 - We hid an open bill if the statement lacked its parts, as the old code did by accident. Tidying then took the bill for closed, and dropped it.
+
+- A refusal was first final until the next loss. But a device that was unknown can regain its number, and its sales are then paid. A line with a later stamp now voids the refusal. A model's review of the real programs found this.

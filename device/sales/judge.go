@@ -91,7 +91,9 @@ func Judge(s *Sale, from Standpoint) (v Verdict) {
 	v.Listed = s.Has(Listed) && from.Roster.OnPath(s.Line.Stamp)
 	fate, current, found := s.Answer.Fate, from.Roster.OnPath(s.Answer.Stamp), s.Receipt.Found
 	if v.Listed {
-		found &^= unpaid
+		if found &^= unpaid; fate != Paid && s.Line.Stamp.After(s.Answer.Stamp) { // it has been paid since it was refused
+			fate = protocol.OK
+		}
 	}
 	switch {
 	case fate == Paid && current && found&repeat != 0:
