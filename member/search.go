@@ -37,6 +37,9 @@ func (s Search) matcher() func(*sales.Payment) bool {
 	for _, typed := range strings.Fields(s.Text) {
 		words = append(words, wordOf(typed))
 	}
+	if len(words) == 0 && !s.Trade {
+		return nil
+	}
 	return func(p *sales.Payment) bool {
 		if s.Trade && !p.Trade || len(words) == 0 {
 			return p.Trade || !s.Trade

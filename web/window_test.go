@@ -59,3 +59,45 @@ func TestLong_ANewTillOfAnOldAccountSellsAtOnceAndSearchesOnWithSignal(t *testin
 	stall.See("cannot add them up")
 	stall.Inspect("takings-not-kept")
 }
+
+func TestLong_ATillThatIsLeftAloneCatchesUpOnADayAfterTwoSyncs(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 1000_00).Account, "", 900_00)
+	stall.Eval(`async () => { // no routine sync follows
+		const later = setTimeout;
+		window.setTimeout = (f, ms, ...rest) => ms <= 2000 && later(f, ms, ...rest);
+		await (await import("/wallet/sync.js")).sync();
+	}`)
+	for range 2*protocol.MaxPage + 300 {
+		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 1}))
+	}
+	c.Sync(tom)
+	stall.Eval(syncAndRead)
+	stall.Until("a sync after the rush", `async () => (await (await import("/wallet/sync.js")).sync({ read: true })).quiet`)
+	stall.Until("the whole day", `async () => !(await import("/wallet/state.js")).state.historyLacks`)
+}
+
+func TestLong_AViewFromBeforeAPaymentDoesNotUndoItOnTheScreen(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	ada.phone.SetOnline(false)
+	ada.draft(c.OpenAccount("Ferry", 0).Account, "3.00", "")
+	ada.Eval(`async () => { // This view arrives after the payment, and no later one arrives at all.
+		const { postMessage } = Worker.prototype;
+		let first;
+		Worker.prototype.postMessage = function (call, ...rest) {
+			if (call.method === "view" && first) return;
+			if (call.method === "view") {
+				const { onmessage } = this;
+				first = call.id;
+				this.onmessage = (event) => (event.data.id === first ? (window.deliver = () => onmessage(event)) : onmessage(event));
+			}
+			postMessage.call(this, call, ...rest);
+		};
+		(await import("/wallet/state.js")).refresh();
+	}`)
+	ada.Until("the old view", `() => window.deliver`)
+	ada.Press("Pay 3.00", "Done")
+	ada.Eval(`() => deliver()`)
+	require.Equal(t, "−3.00", ada.Eval(`() => document.getElementById("balance").innerText`))
+}

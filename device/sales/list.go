@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -144,9 +146,11 @@ func (t *Table) List(q Query) (found []*Payment, next *Key) {
 	compare := func(a, b *Sale) int {
 		return order * cmp.Or(cmp.Compare(a.Date, b.Date), cmp.Compare(a.Number, b.Number))
 	}
-	own := slices.DeleteFunc(slices.SortedFunc(t.unlisted(""), compare), func(s *Sale) bool {
-		return bytes.Compare(s.in(theRows), from) < 0 || bytes.Compare(s.in(theRows), to) >= 0
-	})
+	needed := cmp.Or(q.Effort, math.MaxInt)
+	if q.Keep == nil {
+		needed = max(1, q.Limit)
+	}
+	own := slices.SortedFunc(t.firstUnlisted(from, to, order, needed), compare)
 	found = []*Payment{}
 	looked := 0
 	for s := range merged(rows(scan(from, to)), own, compare) {
@@ -164,6 +168,28 @@ func (t *Table) List(q Query) (found []*Payment, next *Key) {
 		next = &s.Key
 	}
 	return t.addBills(found), nil
+}
+
+// firstUnlisted yields more than needed of the log's payments between two keys, if it has them: those with the first dates in an order.
+// A device that has long had no signal has thousands, and each that is yielded must be looked up in the table.
+func (t *Table) firstUnlisted(from, to []byte, order, needed int) iter.Seq[*Sale] {
+	var key []byte
+	rank := func(s *Sale) (_ int64, within bool) {
+		at := ownKey(s)
+		key = at.appendTo(append(key[:0], theRows))
+		return int64(order) * at.Date, bytes.Compare(from, key) <= 0 && bytes.Compare(key, to) < 0
+	}
+	var ranks []int64
+	for s := range t.Log.Payments(t.Recorded, "") {
+		if r, within := rank(s); within {
+			ranks = append(ranks, r)
+		}
+	}
+	slices.Sort(ranks)
+	return t.unlistedIf("", func(s *Sale) bool {
+		r, within := rank(s)
+		return within && r <= ranks[min(needed, len(ranks)-1)]
+	})
 }
 
 func merged(many iter.Seq[*Sale], few []*Sale, compare func(a, b *Sale) int) iter.Seq[*Sale] {
@@ -195,7 +221,13 @@ func (t *Table) describeAll(sales []*Sale) []*Payment {
 // Troubled lists up to limit of the payments that are pending, were refused or wait, newest first, however old they are.
 func (t *Table) Troubled(limit int) []*Payment {
 	found := slices.Collect(t.unlistedIf("", func(s *Sale) bool { return t.judge(s).Progress == Refused }))
-	found = slices.AppendSeq(slices.AppendSeq(found, t.under(refusals)), t.under(troubled))
+	found = slices.AppendSeq(found, t.under(refusals))
+	refused := len(found)
+	for key := range t.store.Descend(ordered.Prefix([]byte{troubled})) {
+		if found = append(found, t.indexed(key)); len(found)-refused >= limit {
+			break
+		}
+	}
 	slices.SortFunc(found, func(a, b *Sale) int { return cmp.Or(cmp.Compare(b.Date, a.Date), byArrival(b, a)) })
 	return t.describeAll(found[:min(limit, len(found))])
 }

@@ -18,6 +18,8 @@ func (t *Table) unlisted(text string) iter.Seq[*Sale] {
 // ownNumbers come after every other Key.Number.
 const ownNumbers = 1 << 62
 
+func ownKey(s *Sale) Key { return Key{min(s.Time, lastDate), ownNumbers + s.Seq} }
+
 func (t *Table) unlistedIf(text string, wanted func(*Sale) bool) iter.Seq[*Sale] {
 	return func(yield func(*Sale) bool) {
 		for s := range t.Log.Payments(t.Recorded, text) {
@@ -25,7 +27,7 @@ func (t *Table) unlistedIf(text string, wanted func(*Sale) bool) iter.Seq[*Sale]
 				continue
 			}
 			others := slices.Collect(t.under(s.numberKey()...))
-			s.Key = Key{min(s.Time, lastDate), ownNumbers + s.Seq}
+			s.Key = ownKey(s)
 			if slices.ContainsFunc(others, func(o *Sale) bool { return o.Alias == 0 }) { // a copy of the device has used its number
 				s.Alias = len(others)
 			}

@@ -111,8 +111,13 @@ func (p *Phone) Sync(ctx context.Context, c *client.Client, wish Wish) (s Synced
 	return s, err
 }
 
-// Fill fetches a page of the statement that the phone lacks.
+// Fill fetches all of the statement that the phone lacks, as a wallet does that is left alone.
 func (p *Phone) Fill(ctx context.Context, c *client.Client) error {
-	_, err := c.Fill(ctx, p.Device)
-	return err
+	for {
+		if known, err := p.Statement(); err != nil || !known.Lacks() {
+			return err
+		} else if _, err := c.Fill(ctx, p.Device); err != nil {
+			return err
+		}
+	}
 }

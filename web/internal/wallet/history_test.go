@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -107,5 +108,26 @@ func TestAPayeeWhoWasPaidByNumberIsFoundByName(t *testing.T) {
 		n.Pass(day)
 		require.Equal(t, rush, fixture.Must(pat.FetchNames(ctx, None{})))
 		require.Len(t, find(pat.Wallet, member.Search{Text: "osier"}), 1)
+	}
+}
+
+func TestUnsyncedPaymentsAreListedOnceHoweverSmallTheSteps(t *testing.T) {
+	n := newTown(t)
+	ada, stall := n.member(), n.member()
+	for i := range 30 {
+		ada.payOften(stall, i%4)
+		if ada.take(stall.pay(ada.ask("1"), 0), nil); i == 10 {
+			ada.sync()
+		}
+		n.Pass(time.Duration(i%3) * time.Second)
+	}
+	for _, s := range []member.Search{{Limit: 1}, {Limit: 4}, {Limit: 3, Oldest: true}} {
+		var got []*Payment
+		for more := true; more; more = s.After != nil {
+			found := fixture.Must(ada.Search(t.Context(), s))
+			got, s.After = append(got, found.Payments...), found.Next
+		}
+		require.Len(t, got, 30+43)
+		require.Equal(t, find(ada.Wallet, s), got)
 	}
 }

@@ -37,6 +37,15 @@ export function update(facts) {
   changes.dispatchEvent(new Event("change"));
 }
 
+/**
+ * Shows what a change has done before the program's next view says so. Views that are on their way may be from before it, and are dropped.
+ * @param {object} facts
+ */
+export function anticipate(facts) {
+  viewShown = ++viewsAsked;
+  update(facts);
+}
+
 export async function refresh() {
   const number = ++viewsAsked;
   const view = await call("view").catch((error) => erasing || Promise.reject(error));

@@ -79,7 +79,7 @@ async function attempt(args) {
     showTrouble(watch);
     outcome = await change("sync", args).finally(() => (watch.on = false));
     failures = 0;
-    if (lacked && outcome.quiet) change("fillHistory").catch(() => {}); // the next sync tries again
+    if (lacked && outcome.quiet) fillWhileIdle();
     localStorage.setItem("near", outcome.near);
     update({ link: "idle", syncError: undefined, synced: { began, short: outcome.short } });
     return outcome;
@@ -92,6 +92,14 @@ async function attempt(args) {
   } finally {
     planNext(!document.hidden && outcome?.comesBack);
   }
+}
+
+/** Fetches the history that the wallet lacks. Each page holds up a sale for a moment, so it stops at the member's next touch, or the next sync. */
+async function fillWhileIdle() {
+  const [last, touched] = [attempts, new AbortController()];
+  for (const kind of ["pointerdown", "keydown"]) addEventListener(kind, () => touched.abort(), { signal: touched.signal });
+  while ((await change("fillHistory").catch(() => false)) && state.historyLacks && attempts === last && !touched.signal.aborted); // the next sync tries again
+  touched.abort();
 }
 
 /**

@@ -102,7 +102,7 @@ async function exportAll() {
   download(`tallyline-${state.account}.csv`, "text/csv", file);
 }
 
-/** Routine syncs fetch older payments too, but only a page at a time, and in a rush with no names. */
+/** Routine syncs fetch older payments too, but only while the wallet is left alone, and in a rush with no names. */
 export async function fetchOlder(signal) {
   while (state.historyLacks && !signal.aborted && (await change("fillHistory").catch(() => false)));
   if (state.link === "idle" && (await call("fetchNames").catch(() => false))) await refresh().catch(reportError);

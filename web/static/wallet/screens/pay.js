@@ -10,7 +10,7 @@ import { amountField, attestedName, deviceName, deviceRow, failure, form, knownN
 import { explain, mayBeSaved } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { present } from "../shell.js";
-import { change, state } from "../state.js";
+import { change, changeAtOnce, state } from "../state.js";
 import { syncSoon } from "../sync.js";
 import { noTopUps } from "./funds.js";
 import { aboutPayment, showPaid, unsure } from "./payment.js";
@@ -115,7 +115,7 @@ function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
     const waiting = draft.amount <= state.remaining ? t.gap.asking : t.gap.fetching(money(state.remaining));
     const slow = setTimeout(() => fill(progress, notice("info", waiting)), 500);
     try {
-      showPaid(draft, await change("pay", { ...draft, attempt }));
+      showPaid(draft, await changeAtOnce("pay", { ...draft, attempt }));
       syncSoon();
     } catch (error) {
       if (mayBeSaved(error.code)) return present(unsure, { title: t.pay.title, words: t.problems.maybePaid }); // even if it was called off

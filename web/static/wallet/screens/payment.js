@@ -9,7 +9,7 @@ import { t } from "../language.js";
 import { claimFact, codeCard, form, knownName, paymentTitle, purpose, signedAmount, statusChip } from "../parts.js";
 import { doubtOf, explain, waitOf } from "../problems.js";
 import { go, lastList, present, redrawIfChanged } from "../shell.js";
-import { change, follow, state, update } from "../state.js";
+import { anticipate, change, follow, state } from "../state.js";
 import { listed } from "./history.js";
 
 let justPaid; // this tab's last payment, with its receipt
@@ -37,7 +37,7 @@ export function showPaid({ account, amount, name, note, refund, stranger }, paid
   const { id, seq, owed, remaining } = (justPaid = paid);
   if (!state.payments.some((p) => p.id === id && !p.incoming)) {
     const made = { id, kind: "spend", incoming: false, other: account, name, unproven: stranger, amount, time: Date.now(), note, refund: Boolean(refund), status: "saved", owed, receipt: seq };
-    update({ payments: [made, ...state.payments], remaining, balance: state.balance - amount });
+    anticipate({ payments: [made, ...state.payments], remaining, balance: state.balance - amount });
   }
   go(`payment/${id}`);
 }
