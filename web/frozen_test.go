@@ -336,7 +336,7 @@ func TestLong_AFrozenWalletOutlastsAFullDiskAndAKilledUpgradeAndShutsOutOldTabs(
 
 	for commits := 1; commits <= 4; commits++ {
 		phone.Crash()
-		unlock(fmt.Sprintf(`{
+		page := unlock(fmt.Sprintf(`{
 			const { transaction } = IDBDatabase.prototype;
 			let left = %d;
 			IDBDatabase.prototype.transaction = function (stores, mode, ...rest) {
@@ -344,7 +344,9 @@ func TestLong_AFrozenWalletOutlastsAFullDiskAndAKilledUpgradeAndShutsOutOldTabs(
 				if (mode && !left--) t.addEventListener("complete", (event) => (event.stopImmediatePropagation(), navigator.locks.request("stuck", () => new Promise(() => {}))));
 				return t;
 			};
-		}`, commits)).Until("the upgrade to stop", `async () => (await navigator.locks.query()).held.some(({ name }) => name === "stuck")`)
+		}`, commits))
+		page.See("is rearranging your payments")
+		page.Until("the upgrade to stop", `async () => (await navigator.locks.query()).held.some(({ name }) => name === "stuck")`)
 	}
 	phone.Crash()
 	page = unlock("")

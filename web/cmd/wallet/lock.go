@@ -56,7 +56,7 @@ func (p *program) open() (err error) {
 		}
 		return p.database.Encrypted(name, p.vault.Key())
 	}
-	p.config.Rows = p.database.Rows(p.vault.Key())
+	p.config.Rows, p.config.Upgrading = p.database.Rows(p.vault.Key()), bridge.TellUpgrading
 	p.config.KeepOnly = func(lists ...string) error { return p.database.KeepOnly(append(lists, vaultList)...) }
 	p.config.Erase = func() error { return p.vault.Erase(p.database.Erase) }
 	if p.wallet, err = wallet.Open(p.config); err == nil {

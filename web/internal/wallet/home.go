@@ -39,6 +39,9 @@ func (h home) Mend(fill func(ordered.Store) error) error {
 }
 
 func (h home) OldList(name string) ([][]byte, error) {
+	if h.config.Upgrading != nil {
+		h.config.Upgrading()
+	}
 	list := h.config.Storage(name)
 	records, _, err := list.Lock()
 	if err == nil {

@@ -42,6 +42,8 @@ type Config struct {
 	Rows ordered.Store
 	// KeepOnly, if set, deletes every list of the wallet's but some.
 	KeepOnly func(lists ...string) error
+	// Upgrading, if set, is called again and again while the lists of release 1.0.0 are moved into the table.
+	Upgrading func()
 	// Erase deletes all of the lists, and the rows.
 	Erase func() error
 	Now   func() time.Time

@@ -18,6 +18,7 @@ import { present, redrawIfChanged } from "./shell.js";
 import { onChange, refresh, state } from "./state.js";
 import { syncByItself } from "./sync.js";
 import { clearWayWhenHeldUp } from "./tabs.js";
+import { explainUpgrade } from "./upgrade.js";
 
 const routes = {
   addDevice, carry, device, funds, getPaid, history, install, invited: newSheet, language: pickLanguage, lock, pause, pay, payment, payTo,
@@ -48,6 +49,7 @@ function route() {
 
 showDownload();
 clearWayWhenHeldUp();
+explainUpgrade();
 try {
   await refresh();
   route();

@@ -498,6 +498,7 @@ export default {
     repeated: "You have already had this receipt. Look for it in your history.",
     counted: "You have already been told of this payment, or have refunded it. Give nothing more for it. You can find it in your history.",
     notThePrice: (price) => `Your printed code asks for ${price}, and this receipt is for another amount. Look at it before you hand anything over.`,
+    upgrading: "This new version is rearranging your payments. If you have very many, that takes some minutes. Keep the wallet open.",
     noRoomToUpdate: "This new version needs some room to rearrange your payments, so it cannot show them yet. Nothing is lost. Free some space on the device, and open the wallet again.",
     countOnce: "This payment was seen before, but you may not have seen the answer. It is one payment, so count it once: if you have already handed something over for it, or refunded it, give nothing more. They must not pay it again.",
     maybeRepeated: "This payment may have been counted already, here or on another of your devices, or refunded. Look for it in your history before you hand anything over. Each till needs its own code or request: if you have replaced a till or added it again, print its codes again.",

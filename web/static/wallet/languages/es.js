@@ -497,6 +497,7 @@ export default {
     repeated: "Ya habías recibido este recibo. Búscalo en tu historial.",
     counted: "Ya se te avisó de este pago, o ya lo has devuelto. No entregues nada más por él. Lo encontrarás en tu historial.",
     notThePrice: (price) => `Tu código impreso pide ${price}, y este recibo es de otro importe. Revísalo antes de entregar nada.`,
+    upgrading: "Esta versión nueva está reordenando tus pagos. Si tienes muchísimos, tardará unos minutos. Deja la cartera abierta.",
     noRoomToUpdate: "Esta versión nueva necesita algo de espacio para reordenar tus pagos, así que aún no puede mostrarlos. No se ha perdido nada. Libera espacio en el dispositivo y vuelve a abrir la cartera.",
     countOnce: "Este pago ya se vio antes, pero puede que no vieras la respuesta. Es un solo pago, así que cuéntalo una sola vez: si ya has entregado algo por él, o lo has devuelto, no entregues nada más. No deben pagarlo otra vez.",
     maybeRepeated: "Puede que este pago ya se haya contado, aquí o en otro de tus dispositivos, o que se haya devuelto. Búscalo en tu historial antes de entregar nada. Cada caja necesita su propio código: si has sustituido una caja o la has añadido de nuevo, vuelve a imprimir sus códigos.",
