@@ -105,7 +105,7 @@ STORIES ?= 20000
 stories:
 	$(GO) test ./lab/story -count=1 -timeout 0 -args -first $(FIRST) -seeds $(STORIES)
 
-## lint: check formatting and go.mod, run vet, staticcheck, ESLint and flake8, and check the types of the JavaScript; it needs npm
+## lint: check formatting and go.mod, run vet, staticcheck, ESLint and flake8, and check the types of the JavaScript and the Python; it needs npm
 lint: web/node_modules/.package-lock.json
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \
 		{ echo "run gofmt -w on: $$unformatted"; exit 1; }
@@ -115,6 +115,7 @@ lint: web/node_modules/.package-lock.json
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	cd web && node_modules/.bin/tsc && node_modules/.bin/eslint
 	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs bench
 
 # TypeScript and ESLint for lint, and axe for the browser tests.
 web/node_modules/.package-lock.json: web/package-lock.json
