@@ -37,7 +37,9 @@ func (w *wiretap) note(format string, args ...any) {
 
 func (w *wiretap) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
 	reply, err := w.Transport.Submit(ctx, node, command, epoch)
-	w.note("command: %d bytes, and %d back", len(command), len(reply.Confirmation))
+	f := fixture.Must(protocol.DecodeConfirmation(reply.Confirmation))
+	f.Result.Standing.Meter = 0 // it is masked, so its length varies by chance
+	w.note("command: %d bytes, and %d back", len(command), len(f.Encode()))
 	if m := fixture.Must(protocol.DecodeCommand(w.ledger, command)); m.Sync != nil {
 		for _, e := range m.Sync.Segment.All() {
 			w.note("entry: %s to %s, granted %d, requested %t in %d bytes", e.Amount, e.To, e.GrantedAt, sales.NamesTill(e.Ref), len(e.Ref))
