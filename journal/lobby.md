@@ -74,3 +74,15 @@ Strangers can fill that queue, so a quarter of the room must be real commands. A
 - **A refill after the read** brought a balance that counted receipts which the device still showed as waiting. The lab's checker found it, in 3 devices of 4,000.
 - **A fiftieth of the burst over the whole ten minutes** is no small model of it. Its 3,300 spends a second are at the threshold of a rush, so the flag came and went, and payees handed in 165,000 receipts.
   On four busy cores the p99 wait was 20 s. The threshold is a rule of the ledger, and is as it was.
+- **A return that read, refilled and then lost signal** reported the account from before its refill. The checker found that in a run with very slow look-ups.
+
+## Small runs
+
+Single runs of `reconnect.json` on 4 or 12 cores of a busy machine, with nodes 30 ms apart. No promise was broken.
+
+| | Connections | Returns for each device | Last receipt, after the end |
+|---|---|---|---|
+| 4,000 devices in 180 s, with seats for 59% of them | 1.37 | 1.02 | 30 s |
+| The same in 90 s, with one node killed and one slow liar | 2.34 | 1.02 | 49 s |
+| 1,000 devices of release 1.0.0, and new nodes | 2.10 | 1.00 | 70 s |
+| 1,000 new devices, and nodes of release 1.0.0 | 2.93 | 1.00 | 70 s |

@@ -35,3 +35,12 @@ A node cannot tell what a caller in the kernel's queue wants. So whatever slows 
 
 `TestLong_ReadsOfEndlessCostHoldUpNoRefill` gives four nodes look-ups that never end, and keeps a thousand reads at one of them. That node's load must stay at 0, and 400 refills over
 new connections must each be confirmed at the first try. With queries counted again it fails at once.
+
+We also put a sleep of 0.3 s into each look-up of over 16 receipts, and played 6,000 devices of the burst in 30 s. One run of each, on 12 cores of a busy machine, with nodes 30 ms apart:
+
+| | The wait: median; p99; longest |
+|---|---|
+| 8af5801a | 22.8 s; 36.0 s; 36.4 s |
+| With this change and the lobby | 0.67 s; 2.5 s; 3.5 s |
+
+Neither could settle its receipts in time, at 15 reads a second. Once the rush is over a device no longer gives up on a read, and in the second run it made 14 connections in all.

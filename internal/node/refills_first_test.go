@@ -83,7 +83,6 @@ func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
 		require.NoError(t, syncs.Wait())
 	}
 	syncAll(c.members)
-	fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
 
 	var dials, commands atomic.Int64
 	transport := dial.New(dial.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -95,30 +94,21 @@ func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
 		Patience: patience, First: c.Roster.Charter.Nodes[0], Confirmed: func([]byte, *protocol.Confirmation) { commands.Add(1) },
 	})
 	var first client.Reconnected
-	seated := make(chan error, 1)
-	for round := 0; c.metric(0, "tallyline_seated") == 0; round++ { // An account adds to the rush once in two seconds.
-		some := payers[round%5*12:][:12]
-		for _, m := range some {
+	for first.Appointment == nil { // On a busy machine, the rush may be over before the shop has synced.
+		fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
+		for _, m := range payers {
 			for range 500 {
 				require.NoError(t, m.pay(late, 1))
 			}
 		}
-		time.Sleep(400 * time.Millisecond)
-		if syncAll(some); first.Appointment == nil && round > 5 {
-			first = fixture.Must(own.Reconnect(c.ctx, shop.device, client.ReconnectOptions{}))
-			if first.Appointment == nil { // A busy machine has let the rush lapse.
-				fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
-				continue
-			}
-			commands.Store(0)
-			go func() { seated <- own.Await(c.ctx, first.Appointment) }()
-		}
-		if len(seated) > 0 {
-			break
-		}
+		time.Sleep(2 * time.Second) // An account adds to a rush only so often.
+		require.NoError(t, shop.sync(c.ctx))
+		syncAll(payers)
+		first = fixture.Must(own.Reconnect(c.ctx, shop.device, client.ReconnectOptions{Returning: true}))
 	}
+	commands.Store(0)
 	require.NoError(t, late.sync(c.ctx))
-	require.NoError(t, <-seated)
+	require.NoError(t, own.Await(c.ctx, first.Appointment))
 	last := fixture.Must(own.Reconnect(c.ctx, shop.device, client.ReconnectOptions{Keeps: first.Appointment, MaxNews: 1}))
 	require.Equal(t, []any{false, 1, 1}, []any{last.Synced.Rush, len(last.Settled.Paid), len(last.News)})
 	require.Equal(t, []int64{1, 0}, []int64{dials.Load(), commands.Load()})
