@@ -167,8 +167,10 @@ func (c *Client) askToWait(ctx context.Context, a *Appointment, until time.Time)
 	defer hangUp()
 	q := protocol.Query{Kind: protocol.QueryUpdate, Account: a.id.Account, Node: a.node.Key, Time: c.ledgerTime()}
 	advice, err := c.transport.Wait(ctx, a.node, Wait{Query: protocol.SignQuery(c.Roster().Ledger, a.id.Key, q), Calm: !a.crowded, For: time.Until(until)})
-	if _, refused := errors.AsType[*protocol.Error](err); err != nil {
-		a.failed = !refused
+	if refusal, refused := errors.AsType[*protocol.Error](err); refused && refusal.Code == protocol.Busy { // as after a large till's read
+		return Advice{Word: NoSeat, StayAway: refusal.RetryAfter}, nil
+	} else if err != nil {
+		a.failed = !refused || refusal.Code == protocol.Unavailable
 	} else if a.rushBegan = (time.Time{}); advice.RushFor > 0 {
 		a.rushBegan = time.Now().Add(-advice.RushFor)
 	}

@@ -126,6 +126,8 @@ func TestWhateverOneNodeSaysOfAWaitReceiptsSettleWithinTwoMinutesAndAtLittleCost
 		"stay away for a day": say(Advice{RushFor: 1000 * time.Hour, StayAway: 24 * time.Hour}, nil),
 		"an unknown word":     say(Advice{Word: 200}, nil),
 		"it hangs up":         say(Advice{}, errors.New("connection reset")),
+		"it is busy":          say(Advice{}, protocol.Busy.Err()),
+		"it is catching up":   say(Advice{}, protocol.Unavailable.Err()),
 		"it is of version 1":  say(Advice{}, protocol.Malformed.Err()),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -160,6 +162,18 @@ func TestAPayeeWithNoSeatJudgesTheRushByItsOwnPayers(t *testing.T) {
 		o.settle()
 		require.WithinRange(t, time.Now(), o.ends, o.ends.Add(26*time.Second))
 		require.LessOrEqual(t, o.waits, 7, "asking every 22 s would take nine")
+	})
+}
+
+func TestAPayeeThatHasUsedUpItsReadsSoonAsksToWaitAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, 10*time.Second)
+		o.wait = func(context.Context, Wait) (Advice, error) {
+			o.wait = nil
+			return Advice{}, &protocol.Error{Code: protocol.Busy, RetryAfter: time.Second}
+		}
+		o.settle()
+		require.Zero(t, time.Since(o.ends))
 	})
 }
 

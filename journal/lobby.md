@@ -66,6 +66,14 @@ A device used to put off its reads if its refill had taken five seconds, which a
 Load alone would not do as the measure, since a committee with slow disks has a load near 1 and idle processors. So the node adds the callers in its kernel's queue, and is crowded if all that is over one and a half times its room.
 Strangers can fill that queue, so a quarter of the room must be real commands. A liar can still say so. A device therefore waits at most eight times as long as its own refill took, which one node cannot stretch.
 
+`all-at-once.json --scale 0.1 --seed 77031 --node-rtt 30ms`, in three alternating runs of each on an idle 32-core machine. The later commit also has the new index and a cheaper lab.
+What the lobby gained by itself is the time between the wait and being informed: from 67 s to 4 to 6.5.
+
+| | Wait, p99 | Informed, p99 | Last receipt | Connections | A node's CPU |
+|---|---|---|---|---|---|
+| 8af5801a | 22.7, 17.4, 18.1 s | 90.0, 84.2, 85.0 s | 94, 88, 88 s | 6.0, 6.5, 6.5 | 119, 104, 107 s |
+| 56d62ac4 | 11.0, 10.7, 11.0 s | 17.5, 16.6, 15.1 s | 34, 37, 21 s | 4.3, 3.9, 4.5 | 41, 43, 41 s |
+
 ## Wrong guesses
 
 - **The guess of a device with no seat** multiplied its old count of payers by the rush's present age, and so never grew shorter. Small runs have a seat for everybody, and hid that. The model showed it, and so did a run with
