@@ -21,12 +21,14 @@ const (
 	firstRushWait = 70 * time.Second
 	// LongestRushWait is what that grows to. It lets every receipt settle within two minutes of the rush's end, whatever one node says.
 	LongestRushWait = 100 * time.Second
+	// longestInLine is how long after its last proof of a rush a device stays in line at a node that says that the rush is over.
+	longestInLine = 106 * time.Second
 	// crowdTrust is how many times as long as its refill took a device will wait for others' refills. A node that only
 	// pretends to be crowded cannot make the refill slow, since the device would have turned to other nodes.
 	crowdTrust = 8
 
-	// longestCall keeps a call to wait shorter than the minute after which proxies and some browsers give up.
-	longestCall = 50 * time.Second
+	// LongestCall keeps a call to wait shorter than the minute after which proxies and some browsers give up.
+	LongestCall = 50 * time.Second
 	// waitGrace is how much longer than it was asked to a node may take over that call.
 	waitGrace = 2 * time.Second
 	// watchedReceipts is how many a device asks about with each proof. With more, it waits for the end of the rush.
@@ -45,6 +47,7 @@ type Appointment struct {
 	soonest time.Time // the earliest to come back, whatever the node says
 	latest  time.Time // when to come back even in a rush
 	rush    bool
+	proved  time.Time // when it last had proof of the rush
 	joined  time.Time // when the device began to leave its receipts to their payers
 	crowded bool      // it has yet to read, and waits only for the node's refills
 	woken   bool      // it has heard that what it waited for has come
@@ -72,7 +75,7 @@ func (v *visit) appoint() (*Appointment, time.Duration) {
 	till, _ := v.device.Till() // without it, the device only comes back sooner
 	a := &Appointment{
 		rush: v.rush, joined: now.Add(-v.deferred), crowded: v.crowded, id: v.device.Identity(),
-		refill: v.refill, stoppedSince: max(till.StoppedSince, 1), came: len(v.Paid) + len(v.Refused), waiting: v.Waiting, counted: now,
+		refill: v.refill, stoppedSince: max(till.StoppedSince, 1), came: len(v.Paid) + len(v.Refused), waiting: v.Waiting, counted: now, proved: now.Add(-v.lag),
 	}
 	a.latest = now.Add(min(payersTurn-v.deferred, v.refill.lasts.Sub(now)))
 	for i := 0; i < len(v.missing) && len(v.missing) <= watchedReceipts; i++ {
@@ -132,18 +135,34 @@ func (c *Client) Await(ctx context.Context, a *Appointment) error {
 		return sleepUntil(ctx, a.due)
 	}
 	for c.resume(a); ctx.Err() == nil; {
-		if c.waitAtNode(ctx, a); a.woken || a.crowded || !c.stillWaits(ctx, a) {
+		unseated := c.waitAtNode(ctx, a)
+		if a.woken || a.crowded {
 			break
+		} else if c.stillWaits(ctx, a) {
+			continue
 		}
+		if a.woken && unseated { // The rush has ended while it was away, so it has yet to join the line.
+			a.woken, a.due = false, a.proved.Add(longestInLine)
+			c.waitAtNode(ctx, a)
+			a.woken = true
+		}
+		break
 	}
 	return sleepUntil(ctx, a.soonest)
 }
 
-// waitAtNode returns when the node says so, or the appointment is due.
-func (c *Client) waitAtNode(ctx context.Context, a *Appointment) {
+// waitAtNode returns when the node says so, or the appointment is due. It reports whether the node last had no seat.
+func (c *Client) waitAtNode(ctx context.Context, a *Appointment) (unseated bool) {
+	inLine := false
 	for left := time.Until(a.due); left > 0 && ctx.Err() == nil && !a.woken; left = time.Until(a.due) {
-		again := time.Now().Add(min(left, longestCall))
-		switch advice, err := c.askToWait(ctx, a, again); {
+		again := time.Now().Add(min(left, LongestCall))
+		advice, err := c.askToWait(ctx, a, again)
+		unseated = err == nil && advice.Word == NoSeat
+		// A crowd that read unasked would leave the node no way to pace it.
+		if inLine = err == nil && advice.RushFor == 0 && !a.crowded; inLine {
+			a.due = a.proved.Add(longestInLine)
+		}
+		switch {
 		case err == nil && advice.Word == ReadNow:
 			a.woken, again = true, time.Time{}
 		case err == nil && advice.Word == NotYet: // The time has passed, unless the node lies.
@@ -159,6 +178,8 @@ func (c *Client) waitAtNode(ctx context.Context, a *Appointment) {
 		}
 		_ = sleepUntil(ctx, earlier(again, a.due)) // the loop ends with ctx
 	}
+	a.woken = a.woken || inLine
+	return unseated
 }
 
 // askToWait makes one call to wait.
@@ -166,7 +187,7 @@ func (c *Client) askToWait(ctx context.Context, a *Appointment, until time.Time)
 	ctx, hangUp := context.WithDeadline(ctx, until.Add(waitGrace))
 	defer hangUp()
 	q := protocol.Query{Kind: protocol.QueryUpdate, Account: a.id.Account, Node: a.node.Key, Time: c.ledgerTime()}
-	advice, err := c.transport.Wait(ctx, a.node, Wait{Query: protocol.SignQuery(c.Roster().Ledger, a.id.Key, q), Calm: !a.crowded, For: time.Until(until)})
+	advice, err := c.transport.Wait(ctx, a.node, Wait{Query: protocol.SignQuery(c.Roster().Ledger, a.id.Key, q), Calm: !a.crowded, For: time.Until(a.due)})
 	if refusal, refused := errors.AsType[*protocol.Error](err); refused && refusal.Code == protocol.Busy { // as after a large till's read
 		return Advice{Word: NoSeat, StayAway: refusal.RetryAfter}, nil
 	} else if err != nil {
@@ -192,6 +213,7 @@ func (c *Client) stillWaits(ctx context.Context, a *Appointment) bool {
 		Kind: protocol.QueryUpdate, Height: c.Newest().Height, Account: a.id.Account, Spends: a.few, StoppedSince: a.stoppedSince,
 	})
 	if err != nil {
+		a.soonest = time.Now().Add(c.between(0, comeBackAfter))
 		a.refill = lastRefill{} // so the visit syncs, which is also how a device finds that the ledger has been rolled back
 		return false
 	}
@@ -203,6 +225,7 @@ func (c *Client) stillWaits(ctx context.Context, a *Appointment) bool {
 	} else if a.woken || settled || len(u.Stopped.Barred)+len(u.Stopped.Lost) > 0 {
 		return false
 	}
+	a.proved = time.Now().Add(-lag)
 	a.due = earlier(time.Now().Add(c.rushWait(time.Since(a.joined))-lag), a.latest)
 	return true
 }

@@ -71,12 +71,12 @@ func (o *outage) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advic
 	if o.waits++; o.waits == 1 {
 		o.first = node
 	}
-	if o.wait != nil && node.Key == o.first.Key {
+	if wait.For = min(wait.For, LongestCall); o.wait != nil && node.Key == o.first.Key {
 		return o.wait(ctx, wait)
 	} else if left := time.Until(o.ends); left <= wait.For {
 		return Advice{Word: ReadNow}, throttle.Sleep(ctx, left)
 	}
-	return Advice{Word: NotYet}, throttle.Sleep(ctx, wait.For)
+	return Advice{Word: NotYet, RushFor: time.Second}, throttle.Sleep(ctx, wait.For)
 }
 
 func (o *outage) client() *Client { return New(o.Founding, o, Options{Random: o.random}) }
@@ -120,15 +120,16 @@ func TestWhateverOneNodeSaysOfAWaitReceiptsSettleWithinTwoMinutesAndAtLittleCost
 		return func(context.Context, Wait) (Advice, error) { return advice, err }
 	}
 	for name, wait := range map[string]func(context.Context, Wait) (Advice, error){
-		"nothing":             func(ctx context.Context, _ Wait) (Advice, error) { return Advice{}, throttle.Sleep(ctx, never) },
-		"not yet, at once":    say(Advice{Word: NotYet}, nil),
-		"now, at once":        say(Advice{Word: ReadNow}, nil),
-		"stay away for a day": say(Advice{RushFor: 1000 * time.Hour, StayAway: 24 * time.Hour}, nil),
-		"an unknown word":     say(Advice{Word: 200}, nil),
-		"it hangs up":         say(Advice{}, errors.New("connection reset")),
-		"it is busy":          say(Advice{}, protocol.Busy.Err()),
-		"it is catching up":   say(Advice{}, protocol.Unavailable.Err()),
-		"it is of version 1":  say(Advice{}, protocol.Malformed.Err()),
+		"nothing":               func(ctx context.Context, _ Wait) (Advice, error) { return Advice{}, throttle.Sleep(ctx, never) },
+		"not yet, at once":      say(Advice{Word: NotYet}, nil),
+		"there is still a rush": say(Advice{Word: NotYet, RushFor: time.Hour}, nil),
+		"now, at once":          say(Advice{Word: ReadNow}, nil),
+		"stay away for a day":   say(Advice{RushFor: 1000 * time.Hour, StayAway: 24 * time.Hour}, nil),
+		"an unknown word":       say(Advice{Word: 200}, nil),
+		"it hangs up":           say(Advice{}, errors.New("connection reset")),
+		"it is busy":            say(Advice{}, protocol.Busy.Err()),
+		"it is catching up":     say(Advice{}, protocol.Unavailable.Err()),
+		"it is of version 1":    say(Advice{}, protocol.Malformed.Err()),
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
@@ -177,10 +178,39 @@ func TestAPayeeThatHasUsedUpItsReadsSoonAsksToWaitAgain(t *testing.T) {
 	})
 }
 
+func TestAfterARushAPayeeStaysInLineAndReadsNothingUnasked(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o, turn := newOutage(n, 10*time.Second), time.Now().Add(100*time.Second)
+		o.wait = func(ctx context.Context, wait Wait) (Advice, error) {
+			if time.Until(turn) <= wait.For {
+				return Advice{Word: ReadNow}, throttle.SleepUntil(ctx, turn)
+			}
+			return Advice{Word: NotYet}, throttle.Sleep(ctx, wait.For)
+		}
+		require.NoError(t, o.client().Await(t.Context(), o.visit(nil).Appointment))
+		require.Equal(t, []any{time.Duration(0), 1}, []any{time.Since(turn), o.reads})
+	})
+}
+
+func TestAPayeeThatWasAwayWhenTheRushEndedJoinsTheLine(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, 10*time.Second)
+		o.wait = func(ctx context.Context, _ Wait) (Advice, error) {
+			if time.Now().Before(o.ends) {
+				return Advice{Word: NoSeat, RushFor: time.Second, StayAway: LongestRushWait}, nil
+			}
+			return Advice{Word: ReadNow}, throttle.Sleep(ctx, 20*time.Second)
+		}
+		began, first := time.Now(), o.visit(nil)
+		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
+		require.Equal(t, first.ComeBack+20*time.Second, time.Since(began))
+	})
+}
+
 func TestOldProofOfARushDoesNotKeepAPayeeWaiting(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o := newOutage(n, 10*time.Second)
-		o.frozen, o.wait = true, func(context.Context, Wait) (Advice, error) { return Advice{Word: NotYet}, nil }
+		o.frozen, o.wait = true, func(context.Context, Wait) (Advice, error) { return Advice{Word: NotYet, RushFor: time.Second}, nil }
 		o.settle()
 		require.Less(t, time.Since(o.ends), 70*time.Second)
 	})

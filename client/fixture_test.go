@@ -134,7 +134,7 @@ func (n *network) Status(ctx context.Context, node protocol.Node, epoch uint32) 
 }
 
 func (n *network) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advice, error) {
-	for ends := time.Now().Add(wait.For); ; { // a second at a time, since the node's manner may change
+	for ends := time.Now().Add(min(wait.For, LongestCall)); ; { // a second at a time, since the node's manner may change
 		wait.For = min(time.Until(ends), time.Second)
 		if advice, err := n.reach(ctx, node, 0).Wait(ctx, node, wait); err != nil || advice.Word != NotYet || !time.Now().Before(ends) {
 			return advice, err

@@ -97,9 +97,9 @@ func (n Nodes) Wait(ctx context.Context, node protocol.Node, wait client.Wait) (
 		if err := n.reach(node); err != nil {
 			return client.Advice{}, err
 		}
-		for ends := time.Now().Add(wait.For); n.Crowded || wait.Calm && n.Committee.Rush(); {
+		for ends := time.Now().Add(min(wait.For, client.LongestCall)); n.Crowded || wait.Calm && n.Committee.Rush(); {
 			if left := time.Until(ends); left <= 0 || throttle.Sleep(ctx, min(left, time.Second)) != nil {
-				return client.Advice{Word: client.NotYet}, ctx.Err()
+				return client.Advice{Word: client.NotYet, RushFor: time.Second}, ctx.Err()
 			}
 		}
 		if n.Committee.Rush() {

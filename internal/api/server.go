@@ -128,6 +128,8 @@ func newHandler(service Service, back *returns) http.Handler {
 		if caller.seated {
 			caller.take(w)
 			return
+		} else if caller.taken != nil { // It found no seat, so it will be away for a while, and descriptors may be short.
+			w.Header().Set("Connection", "close")
 		}
 		defer Hold(ctx, cap(reply))() // for as long as the caller takes to read it
 		_, _ = w.Write(reply)         // fails only if the caller has gone

@@ -115,7 +115,7 @@ func (s *service) Wait(ctx context.Context, wait client.Wait, caller api.Waiter)
 	switch {
 	case s.liar.tells(workload.LieSlow):
 		s.liar.count("held_answers", 1)
-		return client.Advice{Word: client.NotYet, RushFor: time.Hour}, throttle.Sleep(ctx, wait.For)
+		return client.Advice{Word: client.NotYet, RushFor: time.Hour}, throttle.Sleep(ctx, min(wait.For, client.LongestCall))
 	case s.liar.tells(workload.LieJunk):
 		s.liar.count("false_answers", 1)
 		return client.Advice{Word: client.ReadNow}, nil

@@ -33,10 +33,10 @@ func (g *guest) Tell(advice client.Advice) bool {
 	return !g.gone
 }
 
-// enter brings a guest with the nth key to a lobby, to wait for a minute.
+// enter brings a guest with the nth key to a lobby, where it can wait the longer the higher n is.
 func (g *guest) enter(l *Lobby, account, n int, calm bool) *guest {
 	binary.BigEndian.PutUint64(g.key[:], uint64(n))
-	if advice := l.Enter(protocol.AccountID(account), g.key, client.Wait{Calm: calm, For: time.Hour}, g); !g.seated {
+	if advice := l.Enter(protocol.AccountID(account), g.key, client.Wait{Calm: calm, For: time.Hour + time.Duration(n)}, g); !g.seated {
 		g.Tell(advice)
 	}
 	return g
@@ -51,12 +51,12 @@ func toldTo(word client.Word, guests ...*guest) (count int) {
 	return count
 }
 
-func TestTheLobbyWakesDevicesInOrderAndOnlyAsFastAsTheyAreAnswered(t *testing.T) {
+func TestTheLobbyWakesDevicesByDeadlineAndOnlyAsFastAsTheyAreAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, guests := NewLobby(), []*guest(nil)
+		l, guests := NewLobby(), make([]*guest, 4*maxWoken)
 		l.Note(false, true)
-		for n := range 4 * maxWoken {
-			guests = append(guests, (&guest{gone: n < 10}).enter(l, n, n, true))
+		for n := len(guests) - 1; n >= 0; n-- {
+			guests[n] = (&guest{gone: n < 10}).enter(l, n, n, true)
 		}
 		l.Note(false, true)
 		l.Note(true, false)
@@ -71,11 +71,12 @@ func TestTheLobbyWakesDevicesInOrderAndOnlyAsFastAsTheyAreAnswered(t *testing.T)
 		uninvited()
 		require.Equal(t, maxWoken+11, toldTo(client.ReadNow, guests...))
 
+		l.Reading(guests[11].key)
 		time.Sleep(wokenFor + time.Millisecond)
 		l.Note(false, false)
-		require.Equal(t, 2*maxWoken+11, toldTo(client.ReadNow, guests...), "those who never read hold up the rest only briefly")
+		require.Equal(t, 2*maxWoken+10, toldTo(client.ReadNow, guests...), "those who never read hold up the rest only briefly, but a slow read counts until it ends")
 		time.Sleep(maxWait)
-		require.Equal(t, 2*maxWoken-11, toldTo(client.NotYet, guests...))
+		require.Equal(t, 2*maxWoken-10, toldTo(client.NotYet, guests...))
 		require.Zero(t, l.Seated()+len(l.accounts))
 	})
 }
@@ -107,7 +108,7 @@ func TestTheMoreDevicesFindNoSeatTheLongerTheyStayAway(t *testing.T) {
 		l, last := NewLobby(), new(guest)
 		l.Note(false, true)
 		time.Sleep(5 * time.Second)
-		for n := range 40_000 {
+		for n := range 10_000 {
 			last = (&guest{noSeat: true}).enter(l, n, n, true)
 		}
 		require.Equal(t, client.Advice{Word: client.NoSeat, RushFor: 5 * time.Second, StayAway: 40 * time.Second}, *last.told.Load())

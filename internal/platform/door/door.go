@@ -213,7 +213,7 @@ func (d *Door) occupy(c *Conn, now time.Time) (closing *Conn) {
 	}
 	d.conns = append(d.conns, c)
 	if full := len(d.conns) > d.limit; full || d.seats.Len() > 0 && len(d.conns)+d.seats.Len() > d.files {
-		if closing = d.makesWayFor(c, now); closing == c && !full {
+		if closing = d.makesWayFor(c, now); !full && (closing == c || closing.inUse(now)) {
 			closing = d.seats.Back().Value.(*Conn)
 		}
 		d.remove(closing)

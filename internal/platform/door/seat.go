@@ -50,6 +50,11 @@ func (c *Conn) Rise() bool {
 	return closing != c
 }
 
+// inUse reports whether a caller is being served, or was a moment ago. Closing it would only make it call again at once.
+func (c *Conn) inUse(now time.Time) bool {
+	return c.networks[0].open <= c.networks[0].share && (c.arrived > c.answered || now.Before(c.paidUntil.Add(c.door.grace)))
+}
+
 // CloseSeats closes every seated connection.
 func (d *Door) CloseSeats() {
 	for {

@@ -2,6 +2,7 @@ package door
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,9 +43,16 @@ func TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort(t *testing.T) {
 		require.False(t, crowd(d, sparePlaces)[0].Sit())
 		crowd(d, 30)
 		require.Equal(t, []int{sparePlaces + 30, 70}, []int{len(d.conns), d.seats.Len()})
-		time.Sleep(connectionGrace)
+		time.Sleep(2 * connectionGrace)
 		crowd(d, 30)
 		require.Equal(t, 70, d.seats.Len(), "a caller that has stalled goes before one that sits")
+		for _, c := range slices.Clone(d.conns) {
+			c.Serving()
+			c.CanWait()
+		}
+		time.Sleep(time.Minute)
+		crowd(d, 30)
+		require.Equal(t, 40, d.seats.Len(), "but not one whose read is slow, which would call again")
 	})
 }
 
