@@ -47,7 +47,7 @@ type Status struct {
 type Wait struct {
 	Query []byte        // a signed query, which proves the caller's key and is not answered
 	Calm  bool          // wait for the end of any rush, too
-	For   time.Duration // reply after so long, whatever the answer
+	For   time.Duration // how long the caller can wait; the node replies by then, or after LongestCall
 }
 
 // Advice is what a node says to a Wait. Nothing proves it.

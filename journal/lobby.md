@@ -21,7 +21,7 @@ A handshake would take about 1 ms of that, and a sync 2.6. So a return must not 
 | Its node tells it, on a connection that stays open | 1 | 4 s, and the work | needs 28,600 descriptors at each node |
 | **The node tells as many as it has seats for, and the rest guess** | 1 to 2.7 | 30 s | chosen; 2.7 is for a machine that allows 20,000 descriptors |
 
-All but the fourth row are from a model of 20,000 devices with even arrivals and no limit on processors.
+The last row is of the first version, [which failed](#the-whole-burst-collapsed). All but the fourth are from a model of 20,000 devices with even arrivals and no limit on processors.
 
 ## What a held connection costs
 
@@ -50,7 +50,7 @@ A node that wakes a device in vain is not asked first again, and cannot bring it
 
 A rush ends only in a block, and devices that wait make none. So a node with devices seated calls for a block when the rush is due to end.
 
-The lobby then keeps 512 devices woken and unanswered. A pace taken from the node's own load would not do: a woken device adds to the load only a round trip later, so an idle node would wake everybody.
+The lobby then keeps 256 devices woken and unanswered. A pace taken from the node's own load would not do: a woken device adds to the load only a round trip later, so an idle node would wake everybody.
 
 ## What a return does
 
@@ -84,9 +84,27 @@ What the lobby gained by itself is the time between the wait and being informed:
   On four busy cores the p99 wait was 20 s. The threshold is a rule of the ledger, and is as it was.
 - **A return that read, refilled and then lost signal** reported the account from before its refill. The checker found that in a run with very slow look-ups.
 
+## The whole burst collapsed
+
+At 56d62ac4 [the whole burst](the-whole-burst.md) went through its ten minutes, with reads taking 35 ms. But the returns then filled all 32 cores, and had not ended two minutes later.
+No small run had shown it, because each had fewer devices than the lobby woke in a few seconds. The nodes' counters and profiles showed four faults.
+
+| Fault | Change |
+|---|---|
+| A device whose proof fell due saw that the rush was over, and read without being woken. That alone was 2,600 returns a second. | Once its node says that the rush is over, a device stays in line until 106 s after its last proof. The lobby wakes first those whose time is shortest. |
+| The lobby forgot a query after four seconds, so the slower the node was, the more devices it woke. | A query counts until it ends. The lobby wakes 256 at a time, and not 512. |
+| Each node let the 12,000 devices that had no seat ask again 1,000 times a second, each with a handshake. | 250 times a second, and the node closes those connections. Such a device joins the line when it comes. |
+| With descriptors short, those callers had 1,024 places to share. The door closed reads that were under way to make room, and their callers dialled again at once. | A seat is given up before a connection that is in use. |
+
+Reads then took 4 s, up to four in ten were abandoned, and devices that gave up came back with a sync, 1,500 a second at the end. Handshakes took a sixth of a node's processors and over a quarter of the lab's.
+
+**The whole burst has not been run with these changes.** By the arithmetic, it keeps the promise of two minutes only if the machine does 1,900 returns a second, and a return's measured 5 ms allows about three times that.
+With 20,000 descriptors, a device with no seat now stays away for 47 s or more, so the last receipt cannot come within 30 s on that machine. Beyond its capacity the same collapse is still possible,
+since a device whose time is up reads unasked, tries other nodes after 9 s, and syncs after giving up.
+
 ## Small runs
 
-Single runs of `reconnect.json` on 4 or 12 cores of a busy machine, with nodes 30 ms apart. No promise was broken.
+Single runs, before those changes, of `reconnect.json` on 4 or 12 cores of a busy machine, with nodes 30 ms apart. No promise was broken.
 
 | | Connections | Returns for each device | Last receipt, after the end |
 |---|---|---|---|
