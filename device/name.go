@@ -2,6 +2,7 @@ package device
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,12 @@ type Name struct {
 }
 
 func (n Name) hash() protocol.Hash { return protocol.HashOf([]byte(n.Text)) }
+
+// fingerprint stays in the record for good, so that the name pays only once even if the table is lost.
+func (n Name) fingerprint() int64 {
+	hash := n.hash()
+	return int64(binary.BigEndian.Uint64(hash[:]))
+}
 
 // The record holds the newest names, with their receipts. When it has twice as many, the others move to the table.
 const newestNames = 5
@@ -72,7 +79,7 @@ func (d *Device) Release(name Name) error {
 			return err
 		}
 		return d.edit(func(t *sales.Table) error {
-			t.KeepMemo(hash[:], nil)
+			t.KeepMemo(hash[:], []byte{0}) // which says that it is free
 			return nil
 		})
 	})
@@ -87,8 +94,9 @@ func (d *Device) named(name Name) (a *answer, err error) {
 	if a = d.answers[hash]; a != nil || !d.namesMoved {
 		return a, nil
 	}
+	var memo []byte
 	look := func(t *sales.Table) {
-		if memo := t.Memo(hash[:]); len(memo) > 0 {
+		if memo = t.Memo(hash[:]); len(memo) > 1 {
 			a = readAnswer(codec.Reader(memo[1:]))
 		}
 	}
@@ -96,6 +104,9 @@ func (d *Device) named(name Name) (a *answer, err error) {
 		err = d.consult(look)
 	} else {
 		err = d.edit(func(t *sales.Table) error { look(t); return nil })
+	}
+	if err == nil && memo == nil && slices.Contains(d.usedNames, name.fingerprint()) {
+		err = protocol.Errorf(NameUsed, "nothing was paid now: this device has paid under that name, and has since lost the details; look in the statement")
 	}
 	return a, err
 }
@@ -118,6 +129,10 @@ func (d *Device) name(bill Bill, paid Paid, date int64) {
 		return
 	} else if len(paid.Receipt) > longestKept {
 		paid.Receipt = ""
+	}
+	if !bill.Name.Brief {
+		d.usedNames = append(d.usedNames, bill.Name.fingerprint())
+		d.unsaved = appendNumber(append(d.unsaved, partNameUsed), bill.Name.fingerprint())
 	}
 	d.noteAnswer(&answer{answerHeader{bill.Name.hash(), paid.Seq, paid.To, paid.Amount, paid.Owed, date}, paid.Receipt, bill.digest()})
 }
@@ -188,6 +203,9 @@ func (s *state) appendAnswers(b []byte) []byte {
 	for _, a := range s.sortedAnswers() {
 		b = a.appendPart(b)
 	}
+	for _, used := range s.usedNames {
+		b = appendNumber(append(b, partNameUsed), used)
+	}
 	if s.namesMoved {
 		b = append(b, partNamesMoved)
 	}
@@ -200,5 +218,5 @@ func (s *state) answersSize() (size int) {
 	for _, a := range s.answers {
 		size += overhead + len(a.receipt)
 	}
-	return size
+	return size + 11*len(s.usedNames)
 }

@@ -37,6 +37,7 @@ const (
 	partNamed                   // an answerHeader, then blobs: the receipt, the bill's digest
 	partNamesMoved              // nothing
 	partTableVersion            // the state's tableVersion
+	partNameUsed                // a name's fingerprint
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -241,6 +242,8 @@ func (s *state) readPart(c *codec.Codec) {
 		s.readStopped(c)
 	case partNamed:
 		s.putAnswer(readAnswer(c))
+	case partNameUsed:
+		s.usedNames = append(s.usedNames, readNumber(c))
 	case partNamesMoved:
 		s.namesMoved = true
 	case partTableVersion:

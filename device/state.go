@@ -22,7 +22,8 @@ type state struct {
 
 	latestPaid protocol.Time // the latest date of any single request that it has paid
 
-	namesMoved bool // the table has some of the answers
+	usedNames  []int64 // the fingerprints of those that are not Brief
+	namesMoved bool    // the table has some of the answers
 	// tableVersion is the table's Version as the record has it, and reached as this program last saw it.
 	tableVersion, reached uint64
 	old                   *version1 // nil once it is upgraded

@@ -33,3 +33,30 @@ Nothing was indexed. In Chromium at a quarter of its speed, a till whose account
 - We hid an open bill if the statement lacked its parts, as the old code did by accident. Tidying then took the bill for closed, and dropped it.
 
 - A refusal was first final until the next loss. But a device that was unknown can regain its number, and its sales are then paid. A line with a later stamp now voids the refusal. A model's review of the real programs found this.
+
+- The same review paid a name twice by deleting the table, so the record now keeps 11 bytes for each lasting name. It also had a counted part called good after an upgrade from a folder with no history, so the old runs of counted parts are kept.
+
+## What it costs, and what is missed
+
+These are single runs on four cores of a shared machine. [performance.md](../docs/performance.md) has the wallet's times.
+
+| | Measured |
+|---|---|
+| A receipt in the lab: keep, plan, apply (`BenchmarkSettling` in `device`) | 1.5, 1.0 and 1.6 µs |
+| The lab's devices in `reconnect` at scale 0.01 | 22.6 s of CPU, against 29 s just before |
+| The 500th and the 10,000th payment with no signal, on the command line (medians of 20, alternating) | 21 and 54 ms |
+| Lines of Go in `device`, `client`, `member` and the wallet, without tests | about 16,500, against 12,653 before |
+
+We wanted the 10,000th payment to be as quick as the 500th. Finding entries in the log no longer depends on its length. But that receipt has 19 stretches to seal and sign, and is half a megabyte. Only a change to the protocol would end that.
+
+We also wanted fewer lines, and have a third more. About 1,400 are the ordered store, and about 600 the upgrade. The window, salvage, `device move`, names and searching beyond the window are new too. The rules for receipts and bills did not shrink, since every case is still held.
+
+## What is left
+
+- `Client.Refresh` keeps the news in a second transaction, after `Settle` has applied the receipts' fates. One exchange could do both.
+- The fates of the device's own payments, and its list of stopped devices, are still in its record, and `doubtThePast` rewrites them after a loss.
+- Package `device` repeats the names of the table's states and codes as aliases.
+- `lab/story` and the markets use `Light` devices, which keep no statement. Only the random stories in `member` and the browser's storm cover the table with one.
+- Tests that forge receipts, stage a rush or script the nodes are still Go, in `client` and `device`. The rest are transcripts in `member/testdata`.
+- The pass after a loss is one transaction, and was not timed on a full table. Nor was the upgrade of a very busy till.
+- A shop's service will need an index by order of change, for events after a cursor.

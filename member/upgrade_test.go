@@ -184,3 +184,10 @@ func TestTheFrozenTillIsUpgradedThoughOneOfItsListsIsDamaged(t *testing.T) {
 		require.True(t, check(f, a.Device), list)
 	}
 }
+
+func TestTheFrozenTillKnowsWhatItHasCountedThoughItsHistoryWasDeleted(t *testing.T) {
+	f := copyFrozenTill(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(f.dir, "history")))
+	a, _ := f.open(math.MaxInt)
+	require.Equal(t, member.NotNew, fixture.Must(f.show(a, "counted")).Outcome)
+}

@@ -69,6 +69,15 @@ type oldRunKey struct {
 	Device protocol.DeviceID
 }
 
+func (k oldRunKey) stored() []byte { return append(keyOf(theMemos, uint64(k.Device)), k.Bill[:]...) }
+
+// countedOfOld reports whether a payment is in such a run. The runs are kept, since the history may have lacked their lines.
+func (t *Table) countedOfOld(s *Sale) bool {
+	var run oldRun
+	t.read(oldRunKey{protocol.HashOf([]byte(FirstRef(s.Ref))).ShortHash(), s.Device}.stored(), func(c *codec.Codec) { c.Struct(&run) })
+	return run.Last != 0 && run.First <= s.Seq && s.Seq <= run.Last && run.Earliest <= s.Time && s.Time <= run.Latest
+}
+
 func readOldReceipt(c *codec.Codec) *oldReceipt {
 	r, entry := new(oldReceipt), []byte(nil)
 	c.Struct(&r.header)
@@ -268,6 +277,9 @@ func (c *copying) copyReceipts() {
 	for _, k := range c.rivals {
 		c.do(func(t *Table) { t.keepRival(c.sale(t, k, c.Epoch, 0), k.handIn) })
 	}
+	for key, run := range c.counted {
+		c.do(func(t *Table) { t.write(key.stored(), func(c *codec.Codec) { c.Struct(&run) }) })
+	}
 	for _, id := range c.forgotten {
 		c.do(func(t *Table) {
 			t.write(keyOf(theForgotten, uint64(id.Device)), (&lastForgotten{c.Epoch, id.Seq}).walk)
@@ -407,8 +419,7 @@ func (c *copying) copyLines(lines []protocol.Line) {
 			s := t.saleIn(Page{Stamp: t.Roster.Stamp(0), Lines: lines}, i)
 			s.Number, t.Top = c.below.next, max(t.Top, lines[i].Height)
 			c.below.next, c.below.reached = c.below.next-1, lineOf(&lines[i])
-			run := c.counted[oldRunKey{protocol.HashOf([]byte(FirstRef(s.Ref))).ShortHash(), s.Device}]
-			if c.date(s); run.First <= s.Seq && s.Seq <= run.Last && run.Earliest <= s.Time && s.Time <= run.Latest {
+			if c.date(s); t.countedOfOld(s) {
 				s.Marks |= Counted
 			}
 			if t.rows >= t.Window && t.expired(s.Line.At) && s.To == t.Account && t.glance(s.To, FirstRef(s.Ref)).parts == 0 {

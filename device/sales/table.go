@@ -232,11 +232,8 @@ func (t *Table) Memo(name []byte) []byte {
 	return bytes.Clone(t.store.Get(append([]byte{theMemos}, name...)))
 }
 
-// KeepMemo keeps a value for good, or drops it if it is nil.
+// KeepMemo keeps a value for good.
 func (t *Table) KeepMemo(name, value []byte) {
-	if t.Version++; value == nil {
-		t.store.Delete(append([]byte{theMemos}, name...))
-	} else {
-		t.store.Put(append([]byte{theMemos}, name...), value)
-	}
+	t.Version++
+	t.store.Put(append([]byte{theMemos}, name...), value)
 }

@@ -122,7 +122,7 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 	s = &Sale{Kind: protocol.MovedBySpend, SpendID: c.Payment.ID(), From: grant.Account, Entry: c.Payment.Entry, Marks: Shown}
 	s.Receipt = Receipt{Signer: signerOf(&c.Payment), Found: c.Found, Tip: grant.Tip, Allowance: grant.Allowance}
 	find := s.Receipt.Found.Add
-	old = len(t.refundsOf(s.SpendID, func(r *Sale) bool { return r.To == s.From })) > 0
+	old = t.countedOfOld(s) || len(t.refundsOf(s.SpendID, func(r *Sale) bool { return r.To == s.From })) > 0
 	for _, o := range others {
 		if o.Entry == s.Entry {
 			age := protocol.Period(t.Now) - protocol.Period(s.Time*1000)
