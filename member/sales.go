@@ -74,7 +74,7 @@ func (a Account) beyond(ctx context.Context, c *client.Client, cursor []byte, q 
 	return device.FromTable(a.Device, func(t *sales.Table) Found {
 		found := Found{Payments: []*sales.Payment{}}
 		for _, p := range t.Beyond(page) {
-			if at := protocol.Time(p.Time); q.From <= at && (q.To == 0 || at < q.To) && q.Keep(p) {
+			if at := protocol.Time(p.Time); q.From <= at && (q.To == 0 || at < q.To) && (q.Keep == nil || q.Keep(p)) {
 				found.Payments = append(found.Payments, p)
 			}
 		}
