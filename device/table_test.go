@@ -277,3 +277,39 @@ func TestAnOldPartIsNeverGoodOrRefundedAgain(t *testing.T) {
 		require.Zero(t, fixture.Must(p.Collect(r.Ref, 0)).Paid)
 	}
 }
+
+// A mendable storage replaces a table that is damaged, as a folder does.
+type mendable struct{ *Memory }
+
+func (m mendable) Mend(fill func(ordered.Store) error) error {
+	fresh := ordered.Memory()
+	defer func() { m.Rows = fresh }()
+	return fill(fresh)
+}
+
+// A damaged file may lead to its own older pages.
+func TestATillWhoseRowsHaveGoneBackReportsNoSaleAsNewAgain(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		_, payer, shop := newPair(t)
+		r := fixture.Must(shop.Receive(payer.pay(shop, 1).Receipt))
+		older := shop.memory.Clone().Rows
+		shop.settle(Confirmed, r)
+		shop.expectReceive(payer.pay(shop, 2).Receipt, protocol.OK)
+		if shop.memory.Rows, shop.storage = older, (mendable{shop.memory}); damaged {
+			shop.memory.Rows = damagedStore{older}
+		}
+		require.NotEmpty(t, shop.handIns()[r.SpendID])
+		shop.settle(Confirmed, r)
+		require.Equal(t, WrongTill, fixture.Must(shop.Receipts())[0].Why)
+	}
+}
+
+func TestADeviceTakesNothingFromAnothersTable(t *testing.T) {
+	s := newSale(t)
+	r := fixture.Must(s.shop.Receive(s.phone.pay(s.shop, 1).Receipt))
+	other := s.otherTill
+	other.memory.Rows = s.shop.memory.Clone().Rows
+	fixture.WantCode(t, errOf(other.Refunds(r.SpendID)), CorruptLog)
+	other.storage = mendable{other.memory}
+	fixture.WantCode(t, errOf(other.Refunds(r.SpendID)), NoReceipt)
+}

@@ -59,4 +59,5 @@ We also wanted fewer lines, and have a third more. About 1,400 are the ordered s
 - `lab/story` and the markets use `Light` devices, which keep no statement. Only the random stories in `member` and the browser's storm cover the table with one.
 - Tests that forge receipts, stage a rush or script the nodes are still Go, in `client` and `device`. The rest are transcripts in `member/testdata`.
 - The pass after a loss is one transaction, and was not timed on a full table. Nor was the upgrade of a very busy till.
+- Salvage reads each kind of row from its two ends, as far as the damage. In a review that flipped one bit in each of 200 tills' files, half of them in a page's head, 9 lost all of their 12 unsettled receipts, and 26 more lost some or their hand-ins. Such sales are paid only when their payers sync. Each row has a checksum, so a scan of the kept file could find them.
 - A shop's service will need an index by order of change, for events after a cursor.

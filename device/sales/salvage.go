@@ -38,6 +38,7 @@ func Salvage(damaged ordered.Store) func(*Table) {
 			}
 			t.last = max(t.last, s.Number%ownNumbers)
 		}
+		t.doubtOpen()
 		for _, kind := range []byte{theHandIns, theRivals, theMemos, theForgotten} {
 			for _, key := range slices.Sorted(maps.Keys(found[kind])) {
 				if t.store.Put([]byte(key), found[kind][key]); kind == theHandIns {

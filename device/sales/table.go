@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"slices"
 
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -115,6 +116,14 @@ func (t *Table) Close() {
 // Lose notes that the table is older than a Version that its device has seen. It may lack receipts that were taken.
 func (t *Table) Lose(version uint64) {
 	t.lostAt, t.Version, t.lostVersion = notYet, version+1, version+1
+	t.doubtOpen()
+}
+
+// doubtOpen is for rows that may be out of date. A sync may have reported their receipts as paid already.
+func (t *Table) doubtOpen() {
+	for _, s := range slices.Collect(t.under(byPayer)) {
+		t.change(s, func() { s.Receipt.Found.Add(TillCopied, !s.Has(Unseen)) })
+	}
 }
 
 // JustLost reports whether the device has yet to sync since then.
