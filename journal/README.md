@@ -43,6 +43,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
 | [One history](one-history.md) | The command line and the wallet share the wallet's paged copy of the statement. |
 | [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |
+| [Power cuts on Apple's devices](apple-power-cuts.md) | What Safari can and cannot promise of a saved payment. |
 | [Tables](tables.md) | One reader finds the separator by the headings, and refuses what is ambiguous. One writer formats each cell by its type. |
 
 ## The committee
@@ -121,6 +122,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Changing what answers say](truthful-screens.md) | Work it out from what is told, else ask a new question, and change an answer only under new rules. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
+| [The review of the table of sales](review-of-the-table-of-sales.md) | What a second reader found in the migration, the names of payments and damaged files. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
 | [Earlier bugs](bugs.md) | What the tests found, how, and the fix. |
