@@ -98,6 +98,10 @@ No small run had shown it, because each had fewer devices than the lobby woke in
 
 Reads then took 4 s, up to four in ten were abandoned, and devices that gave up came back with a sync, 1,500 a second at the end. Handshakes took a sixth of a node's processors and over a quarter of the lab's.
 
+We tried it small: 2,000 devices in 60 s, with the door's and the lobby's limits cut to a hundredth, and a sleep that held the nodes to about 31 returns a second.
+That did not bring the collapse back, since handshakes stayed cheap. In one run of each, the changes brought the last receipt from 112 s to 88, and connections from 2.46 to 1.69.
+With 1,400 devices, one node killed and one slow liar, the last receipt took 68 s, and no promise was broken.
+
 **The whole burst has not been run with these changes.** By the arithmetic, it keeps the promise of two minutes only if the machine does 1,900 returns a second, and a return's measured 5 ms allows about three times that.
 With 20,000 descriptors, a device with no seat now stays away for 47 s or more, so the last receipt cannot come within 30 s on that machine. Beyond its capacity the same collapse is still possible,
 since a device whose time is up reads unasked, tries other nodes after 9 s, and syncs after giving up.
