@@ -39,6 +39,12 @@ The plan also stamped each fact on a device with its height, and believed it if 
 `make model` checks [the model](../model/recovery.pml) in about 20 s. It holds with seven nodes for two orders and a change (3.9 million states), and for one order and a lost disk. With four nodes it holds for three orders, for two orders and a lost disk, and for three lost disks.
 In every state, one more order ends the epoch with the liars silent. It fails without any one of eleven rules, among them the plan's single round.
 
+We followed the runbook on seven real nodes under version 1 of the rules, with three emptied and two still on release 1.0.0, which the order left out. The draft took 1.1 s and the submission 0.6 s.
+The old nodes, an old device and the old `audit` all followed the handover.
+
+A review by another model found one fault that stopped the runbook. A frozen node's wait for a mirror's news held up its question about the mirror's height, since calls on one topic take turns.
+Ten seconds after the freeze, every draft said that no node reached the mirror. Our tests had all drafted sooner than any person could. That question now has a topic of its own.
+
 ## Limits
 
 - Liars can waste a round of signatures, by not endorsing or by showing a tail to only some nodes. The answer to `order submit` names those that did not endorse.

@@ -41,7 +41,7 @@ func (p *Peers) sources() []peer.ID {
 // NewsOf asks one machine for its highest certificate, and for the handovers that roster lacks.
 func (p *Peers) NewsOf(ctx context.Context, id peer.ID, roster *protocol.Roster) (News, error) {
 	news := News{Roster: roster}
-	parts, err := call(ctx, p.mesh, id, TopicNews, []uint64{uint64(roster.Epoch()), 0})
+	parts, err := call(ctx, p.mesh, id, TopicLatest, []uint64{uint64(roster.Epoch())})
 	if err == nil {
 		err = news.learn(parts)
 	}

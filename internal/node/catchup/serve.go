@@ -26,6 +26,8 @@ const (
 	// TopicNews takes an epoch and a height. The reply is the highest certificate, then the handovers since that epoch. It
 	// waits until there is such a handover, or a certificate that high.
 	TopicNews peer.Topic = "news"
+	// TopicLatest takes an epoch. The reply is as for TopicNews, but at once: calls on one topic wait for each other.
+	TopicLatest peer.Topic = "latest"
 	// TopicHandovers takes an epoch. The reply is the handovers since that epoch, at once.
 	TopicHandovers peer.Topic = "handovers"
 	// TopicSpan takes a height. The reply is a certificate, then the blocks from that height up to it; or, if they would
@@ -65,6 +67,7 @@ func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster
 		return roster().Committee().Index(protocol.PublicKey(id)) >= 0 || mesh.Invited(id) || slices.Contains(mesh.Mirrors(), id)
 	}
 	s.serve(mesh, TopicNews, 2, s.news)
+	s.serve(mesh, TopicLatest, 1, func(ctx context.Context, args []uint64) ([][]byte, error) { return s.news(ctx, append(args, 0)) })
 	s.serve(mesh, TopicHandovers, 1, func(_ context.Context, args []uint64) (reply [][]byte, _ error) {
 		for _, handover := range roster().HandoversSince(uint32(args[0])) {
 			reply = append(reply, handover.Encode())
