@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 
@@ -20,4 +21,17 @@ func (c *Client) addOrRegain(ctx context.Context, d *device.Device, add protocol
 		}
 	}
 	return c.Order(ctx, add, keys...)
+}
+
+// AsBefore returns the name and the kind that a dropped device had. A till for staff must not come back able to pay,
+// and a device that has neither paid nor read its account may be such a till.
+func AsBefore(d *device.Device) (NewDevice, error) {
+	status, err := d.Status()
+	heard, heardErr := d.LastHeard()
+	as := NewDevice{Online: status.Online, ReceiveOnly: status.Saved == 0}
+	if heard.Account != nil {
+		self, _ := DeviceIn(heard.Account, status.Device)
+		as.Name, as.ReceiveOnly = self.Name, self.ReceiveOnly
+	}
+	return as, cmp.Or(err, heardErr)
 }

@@ -56,7 +56,8 @@ var ErrCorrupt = protocol.Errorf(CorruptLog,
 
 // ErrDropped is the refusal of a device that was added in blocks which the committee has lost.
 var ErrDropped = protocol.Errorf(Stranded,
-	"the committee has lost the records in which this device was added, so it cannot pay or take payments; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
+	"the committee has lost the records in which this device was added, so it cannot pay or take payments; it has done nothing wrong: "+
+		"add it again with the account's recovery key, by `tallyline device add --charter FILE --recovery FILE --device DIR` on this folder; if the account was lost too, the stewards must first reopen it")
 
 var (
 	errRestoredCopy = protocol.Errorf(RestoredCopy,

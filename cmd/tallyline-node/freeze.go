@@ -80,16 +80,20 @@ func freeze(ctx context.Context, folder *home.Home, roster *protocol.Roster, epo
 	} else if epoch < roster.Epoch() {
 		return freezing{Epoch: roster.Epoch(), says: fmt.Sprintf("Epoch %d is over, so nothing was changed. The ledger is in epoch %d.", epoch, roster.Epoch())}, nil
 	}
-	return freezing{epoch, true, fmt.Sprintf("The node is frozen until the stewards have ended epoch %d. Start it if it is not running, and leave it running.", epoch)},
-		recovery.Freeze(folder, epoch)
+	if err := recovery.Freeze(folder, epoch); err != nil {
+		return nil, err
+	}
+	return freezing{epoch, true, fmt.Sprintf("The node is frozen until the stewards have ended epoch %d. Start it if it is not running, and leave it running.", epoch)}, nil
 }
 
 func thaw(folder *home.Home, roster *protocol.Roster) (cli.Result, error) {
 	bound, err := recovery.Thaw(folder, roster)
-	if err == nil && bound {
-		err = protocol.Errorf(protocol.NotAllowed, "the node has taken up the stewards' order, so it stays frozen until epoch %d is over; finish the recovery", roster.Epoch())
+	if err != nil {
+		return nil, err
+	} else if bound {
+		return nil, protocol.Errorf(protocol.NotAllowed, "the node has taken up the stewards' order, so it stays frozen until epoch %d is over; finish the recovery", roster.Epoch())
 	}
-	return freezing{Epoch: roster.Epoch(), says: "The freeze is lifted."}, err
+	return freezing{Epoch: roster.Epoch(), says: "The freeze is lifted."}, nil
 }
 
 type putBack struct {
@@ -117,8 +121,10 @@ from its real disk, so leaving this out can cost confirmed payments.`,
 				return nil, err
 			} else if store.IsOpen(folder.StoreDir()) {
 				return nil, protocol.Errorf(protocol.NotAllowed, "the node in %s is running; if it started from an old disk, stop it now and run this again", dir)
+			} else if err := recovery.Restored(folder); err != nil {
+				return nil, err
 			}
-			return putBack{true}, recovery.Restored(folder)
+			return putBack{true}, nil
 		}),
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder")

@@ -132,7 +132,8 @@ func (b balance) remarks() (remarks []string) {
 		"devices sync and give credit back, and as the account is paid.", b.BeyondLimit())
 	add(b.Paused, "Refills are paused. Lift the pause with `tallyline account resume` and the recovery key.")
 	add(b.DuesOwed > 0, "%s of dues is owed. It is taken from free credit, ahead of any refill.", b.DuesOwed)
-	add(b.Closed, "The stewards have closed the account: its devices get no refills. Payments to it still arrive.")
+	add(b.Vacant, "An accepted loss has left this number vacant, and payments to it are held. `account open --number` gives it back to its member.")
+	add(b.Closed && !b.Vacant, "The stewards have closed the account: its devices get no refills. Payments to it still arrive.")
 	add(b.Suspended && !b.Closed, "The stewards have suspended the account: its devices get no refills.")
 	return remarks
 }

@@ -148,6 +148,12 @@ func (a *addition) add(s *session) (cli.Result, error) {
 	d, err := newDevice(a.dir, s.Roster())
 	if err != nil && !s.hasDropped(d) {
 		return a.doneBefore(s, d, err)
+	} else if err != nil {
+		before, err := client.AsBefore(d)
+		if err != nil {
+			return nil, err
+		}
+		a.Name, a.ReceiveOnly = cmp.Or(a.Name, before.Name), a.ReceiveOnly || before.ReceiveOnly
 	}
 	a.Name, a.Online = cmp.Or(a.Name, nameOfFolder(a.dir)), a.signal.always(s)
 	err = s.Enrol(s.ctx, d, s.account, a.NewDevice, s.keys...)

@@ -48,7 +48,12 @@ confirmed and that no archive holds are then lost; read the runbook first.`,
 		// It never expires, so it needs no date from a committee that cannot answer.
 		file := &orderFile{s.flags.draft, roster, steward.Draft(action, time.Now())}
 		file.orders.Sign(roster.Ledger, s.keys...)
-		return file.summary(), file.create()
+		summary := file.summary()
+		if terms.AcceptLoss && !terms.WithoutMirrors && !steward.SurveyArchives(s.ctx, transport, roster, terms.Without...).HasMirror() {
+			summary.Warning = "no node names a mirror, so this order gives up any blocks that only a mirror has. " +
+				"If you keep one, do not pass this draft on: put the mirror in a node's config.json, restart that node, and draft again"
+		}
+		return summary, file.create()
 	})
 }
 

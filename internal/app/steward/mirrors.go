@@ -36,3 +36,8 @@ func (a Archives) checkMirrorsAreLevel(base protocol.Base) error {
 	}
 	return nil
 }
+
+// HasMirror reports whether any frozen node names a mirror.
+func (a Archives) HasMirror() bool {
+	return slices.ContainsFunc(a.reports, func(r report) bool { return r.Frozen != nil && len(r.Frozen.Mirrors) > 0 })
+}

@@ -155,3 +155,10 @@ func TestAnOrderThatTheFirstReleaseLeftKeepsItsNodeFrozen(t *testing.T) {
 		require.Equal(t, []string{"pledge"}, fixture.Must(disk.OS.List(h.RecoveryDir())))
 	}
 }
+
+func TestANodeThatIsBoundKeepsItsFreeze(t *testing.T) {
+	r := openNode(t, t.TempDir(), nil, nil)
+	require.NoError(t, errors.Join(Freeze(r.host.Home, 0), r.savePledge(pledge{})))
+	require.True(t, fixture.Must(Thaw(r.host.Home, coop.Roster)))
+	require.FileExists(t, freezePath(r.host.Home), "it must outlast a change of committee")
+}

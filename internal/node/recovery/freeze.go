@@ -29,10 +29,13 @@ func Freeze(h *home.Home, epoch uint32) error {
 	return write(h, freezeFormat, freezePath(h), binary.BigEndian.AppendUint32(nil, epoch))
 }
 
-// Thaw undoes Freeze. It reports whether the node stays frozen all the same, having taken up an order to end the roster's epoch.
+// Thaw undoes Freeze, unless the node is bound by an order to end the roster's epoch.
 func Thaw(h *home.Home, roster *protocol.Roster) (bound bool, err error) {
 	pledged, err := readPledge(h)
-	return pledged != nil && pledged.epoch >= roster.Epoch(), errors.Join(err, remove(h, freezePath(h)))
+	if bound = pledged != nil && pledged.epoch >= roster.Epoch(); bound || err != nil {
+		return bound, err
+	}
+	return false, remove(h, freezePath(h))
 }
 
 // recoveredSince reports whether a recovery has ended an epoch, or a later one.

@@ -227,19 +227,13 @@ func (w *Wallet) NewSheet(ctx context.Context, k Key) (None, error) {
 func (w *Wallet) Rejoin(ctx context.Context, k Key) (None, error) {
 	key, err := k.parse()
 	status, statusErr := w.device.Status()
-	heard, heardErr := w.device.LastHeard()
+	as, asErr := client.AsBefore(w.device)
 	book, bookErr := w.notebook.Read()
-	if err := cmp.Or(err, statusErr, heardErr, bookErr); err != nil {
+	if err := cmp.Or(err, statusErr, asErr, bookErr); err != nil {
 		return None{}, err
 	}
 	if !status.Dropped || book.Retired || key.Account != status.Account {
 		return None{}, protocol.Errorf(protocol.NotAllowed, "only a dropped wallet is added again, with the sheet of the account that has its number")
-	}
-	// A till for staff must not come back able to pay, and one that has neither paid nor read its account may be such a till.
-	as := client.NewDevice{Online: status.Online, ReceiveOnly: status.Saved == 0}
-	if heard.Account != nil {
-		self, _ := client.DeviceIn(heard.Account, status.Device)
-		as.Name, as.ReceiveOnly = self.Name, self.ReceiveOnly
 	}
 	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
 		return c.Enrol(ctx, w.device, key.Account, as, key.Private())
