@@ -39,6 +39,8 @@ The plan also stamped each fact on a device with its height, and believed it if 
 `make model` checks [the model](../model/recovery.pml) in about 20 s. It holds with seven nodes for two orders and a change (3.9 million states), and for one order and a lost disk. With four nodes it holds for three orders, for two orders and a lost disk, and for three lost disks.
 In every state, one more order ends the epoch with the liars silent. It fails without any one of eleven rules, among them the plan's single round.
 
+Seeds 1 to 60 of the simulation passed, with 22 recoveries and 9 rival orders among them. That was before vacant numbers. Its three planted bugs of the recovery apply, but no run has yet shown that a seed finds them.
+
 We followed the runbook on seven real nodes under version 1 of the rules, with three emptied and two still on release 1.0.0, which the order left out. The draft took 1.1 s and the submission 0.6 s.
 The old nodes, an old device and the old `audit` all followed the handover.
 
