@@ -106,7 +106,7 @@ class Story(Person):
             yield from self.settle(shop, till, amounts, "before the loss")
         self.lose()
         if self.lines(shop):
-            yield "nothing was lost, or nothing was shelved, so this shows nothing"
+            yield "nothing was lost, so this shows nothing"
         yield from self.settle(shop, till, amounts, "after the loss")
 
     def lost_draft(self, handover=lambda: None, offline=False, again=False):
