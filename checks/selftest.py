@@ -274,9 +274,9 @@ def every_fault():
     def gaps(*events):
         return list(plan.unmet([{"is": "plan", "names": ["kill", "rot"]}, {"is": "fault", "name": "kill"}, {"is": "whole"}, *events]))
 
-    rot, whole, bug = {"is": "fault", "name": "rot"}, {"is": "whole"}, {"is": "known bug", "number": 141}
+    rot, whole, bug = {"is": "fault", "name": "rot"}, {"is": "whole"}, {"is": "known bug", "number": 141, "states": ["no_quorum"]}
     assert not gaps(rot, whole) and not gaps(rot, bug | {"shown": True}, whole)
-    for events in [], [rot], [rot, {"is": "skipped"}, whole], [rot, bug | {"shown": False}, whole]:
+    for events in [], [rot], [rot, {"is": "skipped"}, whole], [rot, bug | {"shown": False}, whole], [rot, bug | {"shown": True, "states": [None]}, whole]:
         assert len(gaps(*events)) == 1, events
 
 

@@ -15,5 +15,7 @@ def unmet(record):
             met.add(under_way)
         elif e["is"] == "known bug" and not e["shown"]:
             yield f"bug {e['number']} did not show; if it is fixed, have its fault demand the promise"
+        elif e["is"] == "known bug" and None in e["states"]:
+            yield f"some node did not say how it was while bug {e['number']} showed: {e['states']}"
     for name in sorted(planned - met):
         yield f"the run did not get through the fault {name}"
