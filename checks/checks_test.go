@@ -35,3 +35,4 @@ func TestOnlyAStewardsRemovalVoidsAnInvitation(t *testing.T)    { run(t, "void_i
 func TestARefusalToPayNeedsItsCauseInTheHistory(t *testing.T)   { run(t, "unpaid") }
 func TestAnHonourLapsesByItsOwnClaimWindow(t *testing.T)        { run(t, "lapsed") }
 func TestOverBudgetNeedsThatManyBytes(t *testing.T)             { run(t, "budget") }
+func TestAHandoverIsPutOffOnlyWithCause(t *testing.T)           { run(t, "put_off") }

@@ -319,6 +319,13 @@ def lapsed():
         assert c.lapsed({"shown": 0, "honours": (3, 1), "after": 20}, [Some(verdict="not_owed", outcome=Some(time=waited))]) == right, (opened, waited)
 
 
+def put_off():
+    """A fault lasts from 10 s to 20 s, and orders to recover are drafted at 30 s and 40 s."""
+    c = checker(events={"fault": [{"t": 10}], "whole": [{"t": 20}], "recover": [{"t": 30}, {"t": 40}]})
+    for what, t, right in ("not yet", 5, []), ("not yet", 15, ["not_cleared"]), ("not yet", 25, []), ("refused", 35, []), ("refused", 45, ["superseded"]):
+        assert [code for code in ("not_cleared", "superseded", "not_allowed") if c.put_off({"is": what, "t": t, "why": f'"{code}"'})] == right, (what, t)
+
+
 def budget():
     """A device signs a sync that uses 1 MiB each second. The second is recorded twice."""
     c = checker(signed=defaultdict(list, {("sync", 1): [{"t": t, "hash": t, "size": (1 << 20) - 128} for t in (1, 2, 2, 3)]}))

@@ -52,8 +52,10 @@ class Story(Person):
         self.start()
         order = self.fresh("recover") + ".json"
         self.w.must(["committee", "recover", "--accept-loss", "--draft", order, *STEWARDS])
-        if again and "error" not in (self.w.run(["order", "submit", self.recovery, "--timeout", "5s", *STEWARDS]) or {}):
-            raise Stuck("an order to recover was carried out a second time")
+        if again:
+            said = self.w.run(["order", "submit", self.recovery, "--timeout", "5s", *STEWARDS]) or {}
+            if "error" not in said or "restarted since the draft" not in said["message"]:  # A timeout has the same code, and shows nothing.
+                raise Stuck(f"the nodes did not refuse an order to recover that had been used: {said}")
         self.recovery = order
         self.w.must(["order", "submit", order, *STEWARDS])
         self.w.await_ready()

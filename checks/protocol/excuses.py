@@ -57,6 +57,19 @@ class Excuses:
         return ("invited" in order and any(order["invited"][0] < at < height for at in self.ledger.removals(epochs))
                 and all(r.verdict == "not_allowed" for r in self.firsts[order["hash"]]))
 
+    def put_off(self, e):
+        """Whether `order submit` may say that of a handover. Nodes may be unready for a change only while a fault is under way,
+        and an order to recover may be superseded only once another has been drafted."""
+        def times(what):
+            return [x["t"] for x in self.events[what] if x["t"] <= e["t"]]
+
+        codes = ["unavailable", "interrupted", "timeout"]
+        if e["is"] == "not yet" and times("fault")[-1:] > times("whole")[-1:]:
+            codes += "node_not_ready", "node_catching_up", "not_cleared"
+        if e["is"] == "refused" and len(times("recover")) > 1:
+            codes.append("superseded")
+        return any(f'"{code}"' in e["why"] for code in codes)
+
     def over_budget(self, e, device, kind):
         """Whether a device had signed more bytes of that kind, `sync` or `receipt`, than its budget holds."""
         sizes = {x["hash"]: x["size"] + OVERHEAD for x in self.signed[kind, device] if x["t"] <= e["t"]}
