@@ -40,11 +40,24 @@ Two questions are split in two, because their answers count payments as told. `A
 
 What went wrong on the way:
 
-- A request and a verdict no longer wait for the first screen's figures. We did the same for paying, and a browser test then caught an older balance overwriting the new one. Paying waits again.
+- A request and a verdict no longer wait for the first screen's figures. We did the same for paying, and a browser test then caught an older balance overwriting the new one. Views that were asked for before a payment are now dropped.
 - The history drew its *Show more* button again at every change, and so lost a key press. It now leaves alone what has not changed.
 - An idle account's table had no head, so it could not tell that a loss had been accepted since its last sync.
+
+## A till after a year
+
+[The figures](../docs/performance.md#a-busy-till) come from `BenchmarkOldTill`. Release 1.0.0 took 63 s for a sale after a month, in an earlier program with the same trade and the same slowing.
+
+Signing and confirming seven million payments would take hours, so the year's payers are made up. Their requests, receipts, answers and lines go through the table as real ones do, but no signature is checked and the ledger never sees them. Every one is paid, whole and at once. The timed sales are real.
+The pages are then copied into the browser, so the figure for storage leaves out the overwritten pages that a browser has yet to tidy up.
+
+The table took 75.5 MB after one month, 83.8 MB after six and 85.0 MB after twelve. By our reading, what still grows is one name for each member and one number for each device, so the membership bounds it.
+A run with 30 days, on a quieter machine, gave 0.25 s for a sale at either age, and 1.5 and 1.6 s for opening.
+
+Two costs were outside that benchmark. The first screen looked up every unsynced payment in the table: 62 ms natively at 10,000, against 3 ms at 500. It now looks up only those that it lists, and a receipt no longer waits for it, but it still reads the whole log.
+A till also fetched one page of 2,000 lines with each routine sync, so a day's sales needed ten minutes of signal. It now goes on until the member touches it.
 
 ## Wallets of release 1.0.0
 
 The database moves to version 2, which closes it in any tab of the old release for good. The device's own upgrade then copies the lists into the table.
-[Three frozen wallets](../testdata/frozen/README.md#wallets) must show all that the old release showed, after a kill before and after each write, and with no room.
+[Three frozen wallets](../testdata/frozen/README.md#wallets) must show all that the old release showed, after a kill before and after each write, and with no room. The upgrade of a large wallet was not timed in a browser.

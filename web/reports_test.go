@@ -74,10 +74,11 @@ func TestLong_AnApproverOnAPhoneReadsWholeTablesWithNamesAndWarnings(t *testing.
 	c := up(t)
 	long := "Llanfairpwllgwyngyllgogerychwyrndrobwll Mill"
 	mill := c.OpenAccount(long, 300_00).Account
+	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: mill, Device: c.AddDevice(mill, "", 100_00).Identity().Device})
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.Resize(360, 740)
 	require.Equal(t, "true", d.Eval(`() => document.querySelector(".menu").offsetHeight < 200`), "the menu leaves room for the page")
-	for _, screen := range [][]string{{"Nodes"}, {"Bylaws"}, {"Reports", "Dormant"}, {"Members"}, {long}} {
+	for _, screen := range [][]string{{"Nodes"}, {"Bylaws"}, {"Reports", "Money on lost devices"}, {"Members"}, {long}} {
 		d.Press(screen...)
 		d.Until("a table", `() => document.querySelector("tbody tr, .tiles, .facts") !== null`)
 		d.Inspect("console-phone-" + strings.ToLower(screen[0][:4]))

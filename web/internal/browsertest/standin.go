@@ -47,7 +47,10 @@ func NewStandIn(t testing.TB, roster *protocol.Roster, nodes client.Transport, n
 		w.Header().Set("Cache-Control", "no-store")
 		fmt.Fprintf(w, shiftedClock+"%s", time.Until(now()).Milliseconds(), file.Body)
 	}
-	routes.Handle("/", files)
+	routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Del("Accept-Encoding") // under the race detector, compressing the program takes minutes
+		files.ServeHTTP(w, r)
+	})
 	if s.Routes = routes; now != nil {
 		routes.HandleFunc("/sw.js", http.NotFound)
 		routes.HandleFunc("/common/core.js", withClock)
