@@ -35,6 +35,7 @@ Nothing was indexed. In Chromium at a quarter of its speed, a till whose account
 - A refusal was first final until the next loss. But a device that was unknown can regain its number, and its sales are then paid. A line with a later stamp now voids the refusal. A model's review of the real programs found this.
 
 - The same review paid a name twice by deleting the table, so the record now keeps 11 bytes for each lasting name. It also had a counted part called good after an upgrade from a folder with no history, so the old runs of counted parts are kept.
+- Salvage first read each kind of row only from its two ends. With one bit flipped in each of 200 tills' files, 9 lost all 12 of their unsettled receipts, and 5 reported a sale twice. A folder's salvage now also scans every page for rows with good checksums, and doubts the open receipts. Of 50 more tills, none lost a receipt, one lost a hand-in, and two reported sales again, each with its warning.
 
 ## What it costs, and what is missed
 
@@ -59,5 +60,6 @@ We also wanted fewer lines, and have a third more. About 1,400 are the ordered s
 - `lab/story` and the markets use `Light` devices, which keep no statement. Only the random stories in `member` and the browser's storm cover the table with one.
 - Tests that forge receipts, stage a rush or script the nodes are still Go, in `client` and `device`. The rest are transcripts in `member/testdata`.
 - The pass after a loss is one transaction, and was not timed on a full table. Nor was the upgrade of a very busy till.
-- Salvage reads each kind of row from its two ends, as far as the damage. In a review that flipped one bit in each of 200 tills' files, half of them in a page's head, 9 lost all of their 12 unsettled receipts, and 26 more lost some or their hand-ins. Such sales are paid only when their payers sync. Each row has a checksum, so a scan of the kept file could find them.
+- A receipt has one copy. Damage to that very row, or to its hand-in, leaves the sale to be paid when its payer syncs.
+- A table that cannot be opened for another reason than damage, such as its file's owner, fails a sync.
 - A shop's service will need an index by order of change, for events after a cursor.

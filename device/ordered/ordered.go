@@ -67,3 +67,9 @@ func Prefix(prefix []byte) (from, to []byte) {
 	}
 	return prefix, to
 }
+
+// A Scavenger is a Store that can find rows to which damage has cut the way.
+type Scavenger interface {
+	// Scavenge visits every whole row that it finds, in any order. Some may have been replaced or deleted. visit may keep them.
+	Scavenge(visit func(key, value []byte))
+}

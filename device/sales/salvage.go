@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // Salvage reads what it still can of a damaged store, and returns the work that puts it in an empty table.
@@ -15,6 +16,25 @@ func Salvage(damaged ordered.Store) func(*Table) {
 	found := map[byte]map[string][]byte{}
 	for _, kind := range []byte{theHead, theRows, theHandIns, theRivals, theMemos, theForgotten, byBill} {
 		found[kind] = readAround(damaged, kind)
+	}
+	if store, ok := damaged.(ordered.Scavenger); ok {
+		numbers := map[uint64]bool{} // a row keeps its number when its date changes
+		for key := range found[theRows] {
+			numbers[keyAt([]byte(key)).Number] = true
+		}
+		store.Scavenge(func(key, value []byte) {
+			rows := found[key[0]]
+			if _, has := rows[string(key)]; rows == nil || has || key[0] == theRows && numbers[keyAt(key).Number] {
+				return
+			} else if key[0] == theRows {
+				s := Sale{Key: keyAt(key)}
+				if codec.Decode(value, s.walk) != nil || !s.Has(Shown) { // any other may since have been joined to a receipt
+					return
+				}
+				numbers[s.Number] = true
+			}
+			rows[string(key)] = value
+		})
 	}
 	return func(t *Table) {
 		if head := found[theHead][string(theHead)]; head != nil && !bytes.Contains(head, t.Owner[:]) {
