@@ -18,7 +18,10 @@ type generation struct {
 	postings []span
 	count    uint32 // of items
 	chunks   []*[chunkItems]item
-	newest   []uint32 // by account, one more than the index of its last item
+	accounts protocol.AccountID // the first number that no account has had
+	// newest has, by account, one more than the index of its last item. It ends at the
+	// highest account with an item, since an accepted loss leaves many numbers vacant.
+	newest []uint32
 }
 
 // chunkItems lets a generation grow without being copied.
@@ -44,7 +47,7 @@ func generationAfter(at progress) *generation {
 func (g *generation) item(i uint32) *item { return &g.chunks[i/chunkItems][i%chunkItems] }
 
 func (g *generation) add(p *prepared) {
-	g.newest = grown(g.newest, int(max(p.Accounts, p.Account, p.To))+1)
+	g.accounts = max(g.accounts, max(p.Accounts, p.Account, p.To)+1)
 	posting, offset := uint32(len(g.postings)), uint32(0)
 	g.postings = append(g.postings, span{g.count, p.bodies})
 	for _, account := range p.accounts {
@@ -54,7 +57,8 @@ func (g *generation) add(p *prepared) {
 		it := g.item(g.count)
 		*it = item{account: account, posting: posting, body: offset}
 		g.count++
-		if int(account) < len(g.newest) { // A spend to any other has bounced, and is in no payee's statement.
+		if account < g.accounts { // A spend to any other has bounced, and is in no payee's statement.
+			g.newest = grown(g.newest, int(account)+1)
 			it.earlier, g.newest[account] = g.newest[account], g.count
 		}
 		offset += uint32(len(bodyAt(p.bodies[offset:])))
@@ -132,7 +136,7 @@ func (c *chain) take(w walk) bool {
 
 // byAccount returns the items' indexes, sorted by account and then by position.
 func (g *generation) byAccount() []uint32 {
-	unopened := protocol.AccountID(len(g.newest))
+	unopened := g.accounts
 	next, order := make([]uint32, unopened+2), make([]uint32, g.count)
 	for i := range g.count {
 		next[min(g.item(i).account, unopened)+1]++
