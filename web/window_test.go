@@ -42,6 +42,9 @@ func TestLong_ANewTillOfAnOldAccountSellsAtOnceAndSearchesOnWithSignal(t *testin
 	stall.See("This payment is good")
 	stall.Press("Done", "History")
 	stall.See("not on this device yet")
+	// A routine sync fetches them, and may be 90 s away, which is all the patience of one wait.
+	stall.Eval(`() => { setTimeout(() => (window.rested = true), 80_000) }`)
+	stall.Until("most of the wallet's rest", `async () => window.rested || !(await import("/wallet/state.js")).state.historyLacks`)
 	stall.Until("the older payments", `async () => !(await import("/wallet/state.js")).state.historyLacks`)
 
 	site.NoSignal.Store(true)
