@@ -3,7 +3,6 @@
 // Some browsers lack these.
 declare const BarcodeDetector: new (options: { formats: string[] }) => { detect(source: ImageBitmapSource): Promise<{ rawValue: string }[]> };
 interface Navigator {
-  audioSession?: { type: string };
   standalone?: boolean;
   userAgentData?: { getHighEntropyValues(hints: string[]): Promise<{ model?: string }> };
 }

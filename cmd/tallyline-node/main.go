@@ -14,7 +14,7 @@ func main() {
 		auditCommand(),
 		backupCommand(),
 		restoreCommand(),
-		freezeCommand(), restoredCommand(),
+		recoverCommand(),
 		vouchCommand(),
 		siteCommand(),
 	))

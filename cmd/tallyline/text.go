@@ -45,7 +45,7 @@ func counted[N int | uint64](n N, noun string) string {
 
 func accountName(account protocol.AccountID) string {
 	if account == protocol.Reserve {
-		return "cooperative"
+		return "the reserve"
 	}
 	return account.String()
 }

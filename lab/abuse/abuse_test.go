@@ -53,5 +53,3 @@ func TestAFloodGoesOnUntilItHasHadItsEffect(t *testing.T) {
 	require.NotZero(t, counts["abuse_busy"])
 	require.NotZero(t, counts["abuse_confirmed"])
 }
-
-func (*starved) Crowded() bool { return false }

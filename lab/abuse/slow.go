@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/lab/phone"
+	"ferrowmere.coop/tallyline/internal/platform/pin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -19,9 +19,8 @@ const slowConnections = 9000
 // another as soon as the node closes it. Most say nothing, which costs the
 // attacker least. One in ten sends most of a large body, to hold memory too.
 func (a *attack) linger(ctx context.Context, i int) {
-	address, secure := phone.Route(a.Node)
 	for ctx.Err() == nil {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", a.Node.API)
 		if err != nil {
 			a.count("abuse_failed")
 			time.Sleep(100 * time.Millisecond)
@@ -30,7 +29,7 @@ func (a *attack) linger(ctx context.Context, i int) {
 		a.count("abuse_connections")
 		release := context.AfterFunc(ctx, func() { conn.Close() })
 		if i%10 == 0 {
-			a.stall(tls.Client(conn, secure), func() {})
+			a.stall(tls.Client(conn, pin.Client(a.Node.Key[:])), func() {})
 		} else {
 			awaitClose(conn)
 		}

@@ -31,16 +31,15 @@ type receiptEnd struct {
 }
 
 func (x *expectation) readReceipts(trace *record.Trace, events []record.Event, found *Findings) {
-	var refilledAt, thisSync uint64 // a sync that only reads is held to the last refill
+	var refilledAt uint64
 	calendar := record.Calendar{Began: trace.Began}
 	for _, e := range events {
 		calendar.Note(e)
 		switch e.Kind {
 		case record.Syncing:
-			thisSync = 0
+			refilledAt = 0
 		case record.Answered:
-			thisSync = min(cmp.Or(thisSync, e.Height), e.Height)
-			refilledAt = thisSync
+			refilledAt = min(cmp.Or(refilledAt, e.Height), e.Height)
 		case record.Credited:
 			sum := x.credited[trace.Account]
 			x.credited[trace.Account] = lineSum{sum.count + e.Count, sum.digest + e.Digest}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -181,16 +180,11 @@ func (t transport) Read(ctx context.Context, card protocol.Node, query []byte) (
 func (t transport) Status(ctx context.Context, card protocol.Node, epoch uint32) (status client.Status, err error) {
 	err = t.call(ctx, card, func(s api.Service) (err error) {
 		status.Certificate, err = s.Certificate()
-		status.Handovers, status.Health = s.Handovers(epoch), string(must(json.Marshal(s.Health())))
+		status.Handovers = s.Handovers(epoch)
 		return err
 	})
 	if errors.Is(err, errUnreachable) {
 		return client.Status{}, err
 	}
 	return status, err
-}
-
-// Wait finds no seat, since the simulation has no connections to hold.
-func (t transport) Wait(context.Context, protocol.Node, client.Wait) (client.Advice, error) {
-	return client.Advice{Word: client.NoSeat}, nil
 }

@@ -3,13 +3,14 @@ package steward
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/csv"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/internal/app/export"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -89,7 +90,7 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 // WriteCSV lists the accounts that were opened. A recovery key that the import
 // made is written after prefix, which can turn it into a link.
 func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefix string) error {
-	rows := table.NewWriter(w, "name", "account", "limit", column)
+	rows := [][]string{{"name", "account", "limit", column}}
 	for row, account := range opened {
 		if account == protocol.Reserve {
 			continue
@@ -98,7 +99,7 @@ func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefi
 		if member.Recovery == (protocol.PublicKey{}) {
 			key = prefix + m.Secret.RecoveryKey(row, account).Text()
 		}
-		rows.Row(member.Name, account, member.Limit, key)
+		rows = append(rows, []string{export.Inert(member.Name), account.String(), member.Limit.String(), key})
 	}
-	return rows.Flush()
+	return csv.NewWriter(w).WriteAll(rows)
 }

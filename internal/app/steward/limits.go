@@ -3,11 +3,9 @@ package steward
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -22,23 +20,19 @@ type LimitChange struct {
 // LimitChanges are the lines of a file that would change something, in order of account.
 type LimitChanges []LimitChange
 
-// ParseLimits reads a table with the columns account and limit.
-func ParseLimits(file []byte) (rows LimitChanges, err error) {
-	source, err := table.Open(file, accountColumn, limitColumn)
-	if err != nil {
-		return nil, err
-	}
+// ParseLimits reads a CSV file with the columns account and limit.
+func ParseLimits(text []byte) (rows LimitChanges, err error) {
 	lines := map[protocol.AccountID]int{}
-	err = source.Each(func(given table.Row) (err error) {
-		row := LimitChange{line: given.Line}
-		if row.Account, err = protocol.ParseAccount(given.Cell("account")); err != nil {
+	err = readCSV(text, []string{"account", "limit"}, func(line int, cell func(string) string) (err error) {
+		row := LimitChange{line: line}
+		if row.Account, err = protocol.ParseAccount(cell("account")); err != nil {
 			return err
 		}
 		if first := lines[row.Account]; first != 0 {
-			return fmt.Errorf("account %s is on line %d too", row.Account, first)
+			return protocol.Errorf(BadCSV, "account %s is on line %d too", row.Account, first)
 		}
-		row.Limit, err = protocol.ParseAmount(given.Cell("limit"))
-		rows, lines[row.Account] = append(rows, row), row.line
+		row.Limit, err = protocol.ParseAmount(cell("limit"))
+		rows, lines[row.Account] = append(rows, row), line
 		return err
 	})
 	slices.SortFunc(rows, func(a, b LimitChange) int { return cmp.Compare(a.Account, b.Account) })
@@ -64,12 +58,12 @@ func (rows LimitChanges) Preview(ctx context.Context, reader client.Reader, prog
 			}
 		}
 		if !found {
-			return nil, table.Refuse(row.line, "no member has the account %s", row.Account)
+			return nil, protocol.Errorf(BadCSV, "line %d: no member has the account %s", row.line, row.Account)
 		}
 		if row.Name, row.Was = account.Name, account.Limit; row.Limit == row.Was {
 			continue
 		} else if account.Closed {
-			return nil, table.Refuse(row.line, "account %s is closed", row.Account)
+			return nil, protocol.Errorf(BadCSV, "line %d: account %s is closed", row.line, row.Account)
 		}
 		changes = append(changes, row)
 	}

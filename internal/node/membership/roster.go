@@ -105,8 +105,7 @@ func FollowSaved(roster *protocol.Roster, folder *home.Home) (*protocol.Roster, 
 	return catchup.Follow(roster, handovers)
 }
 
-// SaveHandovers durably replaces those in a folder.
-func SaveHandovers(folder *home.Home, roster *protocol.Roster) error {
+func saveHandovers(folder *home.Home, roster *protocol.Roster) error {
 	return handoversFormat.WriteFile(disk.OS, folder.HandoversFile(), catchup.Pack(encodeHandovers(roster, 0)))
 }
 
@@ -128,7 +127,7 @@ func CopyHandovers(source, target *home.Home, epoch uint32) error {
 	} else if theirs.Epoch() == shared {
 		return nil
 	}
-	return SaveHandovers(target, theirs)
+	return saveHandovers(target, theirs)
 }
 
 // Follow takes in handovers, durably, and links the node to its new peers.
@@ -140,7 +139,7 @@ func (m *Membership) Follow(handovers ...protocol.Confirmation) error {
 	if err != nil || roster.Epoch() == known.Epoch() {
 		return err
 	}
-	if err := SaveHandovers(m.home, roster); err != nil {
+	if err := saveHandovers(m.home, roster); err != nil {
 		return err
 	}
 	m.roster.Store(roster)

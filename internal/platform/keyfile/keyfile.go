@@ -23,7 +23,6 @@ type Kind string
 const (
 	Steward Kind = "STEWARD"
 	Node    Kind = "NODE"
-	Mirror  Kind = "MIRROR"
 )
 
 func (k Kind) blockType() string { return "TALLYLINE " + string(k) + " KEY" }
