@@ -12,7 +12,7 @@ CORES     ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A plain `go build` lacks the tag, since Go has no default tags. Always give it: 59.4 MB against 79.6 (journal/binary-size.md).
 TAGS = -tags grpcnotrace
 
-.PHONY: help wasm build dist run test test-long sim stories model bench fuzz check-outside mutate lint clean
+.PHONY: help wasm build install dist run test test-long sim stories model bench fuzz check-outside mutate lint clean
 
 .DEFAULT_GOAL := build
 
@@ -28,8 +28,14 @@ wasm:
 build: wasm
 	CGO_ENABLED=0 $(GO) build $(TAGS) -o bin/ ./cmd/...
 
+## install: put those programs, with the wallet inside the node, in PREFIX/bin
+PREFIX ?= /usr/local
+install: build
+	install -d '$(DESTDIR)$(PREFIX)/bin'
+	install bin/tallyline bin/tallyline-node bin/tallyline-lab bin/tallyline-lab-worker '$(DESTDIR)$(PREFIX)/bin'
+
 ## dist: the release's archives for Linux and macOS, on amd64 and arm64, and their checksums, in dist/
-VERSION = 1.0.0
+VERSION = 2.0.0
 dist:
 	$(GO) run ./tools/dist $(TAGS) -version $(VERSION) -commit '$(COMMIT)'
 
@@ -99,7 +105,7 @@ STORIES ?= 20000
 stories:
 	$(GO) test ./lab/story -count=1 -timeout 0 -args -first $(FIRST) -seeds $(STORIES)
 
-## lint: check formatting and go.mod, run vet and staticcheck, and check the types of the JavaScript, which needs npm
+## lint: check formatting and go.mod, run vet, staticcheck, ESLint and flake8, and check the types of the JavaScript and the Python; it needs npm
 lint: web/node_modules/.package-lock.json
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \
 		{ echo "run gofmt -w on: $$unformatted"; exit 1; }
@@ -107,9 +113,11 @@ lint: web/node_modules/.package-lock.json
 	$(GO) vet ./...
 	GOOS=js GOARCH=wasm $(GO) vet ./web/cmd/... ./web/internal/bridge
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
-	cd web && node_modules/.bin/tsc
+	cd web && node_modules/.bin/tsc && node_modules/.bin/eslint
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs bench
 
-# TypeScript for lint, and axe for the browser tests.
+# TypeScript and ESLint for lint, and axe for the browser tests.
 web/node_modules/.package-lock.json: web/package-lock.json
 	cd web && npm ci --ignore-scripts --no-audit --no-fund
 

@@ -30,3 +30,9 @@ func TestARunThatIsEndedKeepsItsRecord(t *testing.T)            { run(t, "interr
 func TestADoctoredSyncIsAlwaysABreach(t *testing.T)             { run(t, "overtaken") }
 func TestARunThatIsMovedOutOfOrderIsNoticed(t *testing.T)       { run(t, "moved") }
 func TestALateReceiptIsToldFromAStuckOne(t *testing.T)          { run(t, "overdue") }
+func TestARunMustMeetEveryKindOfFault(t *testing.T)             { run(t, "every_fault") }
+func TestOnlyAStewardsRemovalVoidsAnInvitation(t *testing.T)    { run(t, "void_invitation") }
+func TestARefusalToPayNeedsItsCauseInTheHistory(t *testing.T)   { run(t, "unpaid") }
+func TestAnHonourLapsesByItsOwnClaimWindow(t *testing.T)        { run(t, "lapsed") }
+func TestOverBudgetNeedsThatManyBytes(t *testing.T)             { run(t, "budget") }
+func TestAHandoverIsPutOffOnlyWithCause(t *testing.T)           { run(t, "put_off") }

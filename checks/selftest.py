@@ -20,6 +20,7 @@ for part in "", ".exceptions", *(".hazmat.primitives." + x for x in ("asymmetric
 import check
 import committee
 import market
+import plan
 import tamper
 import wire
 
@@ -85,8 +86,8 @@ def superseded():
     for cause in (dict(loss_at=10), dict(loss_at=19, by="recovery 1"), dict(stewards_at=15), dict(rival=(15, "none")), dict(rival=(20, "none")),
                   dict(rival=(21, "none"), read=(20, True)), dict(rival=(0, None), read=(20, True))):
         assert excused(**cause), cause
-    for none in ({}, dict(loss_at=9), dict(loss_at=20), dict(went_back=(1, 2)), dict(stewards_at=10), dict(stewards_at=15, by="recovery 1"),
-                 dict(rival=(10, "none")), dict(rival=(15, "superseded")), dict(pays=("pay_out", 1, 1)),
+    for none in ({}, dict(loss_at=9), dict(loss_at=20), dict(went_back=(1, 2)), dict(stewards_at=10), dict(stewards_at=20), dict(stewards_at=15, by="recovery 1"),
+                 dict(rival=(10, "none")), dict(rival=(15, "superseded")), dict(rival=(15, "not_allowed")), dict(rival=(15, "none"), sets=[("lost", 1, True)]), dict(pays=("pay_out", 1, 1)),
                  dict(rival=(21, "none")), dict(rival=(0, None)), dict(rival=(21, "none"), read=(20, False)), dict(rival=(21, "none"), read=(21, True))):
         assert not excused(**none), none
 
@@ -176,7 +177,7 @@ def behind():
     def excused(floor=0, applied=(4, 9), confirmed=(4, 9), refusers=1, code="unknown_device"):
         calls = [{"is": "call", "t": 6, "sent": 5, "node": node, "hash": "h", "reply": {"refusal": code}} for node in range(refusers)]
         sync, status = {"hash": "h", "device": 1, "after": 20}, {"t": applied[0], "node": 0, "reply": {"health": {"applied": applied[1]}}}
-        c = checker(events=defaultdict(list, call=calls, sync=[sync], status=[status]), syncs={"h": sync}, went_back=check.NEVER, ledger=Some(f=2),
+        c = checker(events=defaultdict(list, call=calls, sync=[sync], status=[status]), syncs={"h": sync}, orders={}, went_back=check.NEVER, ledger=Some(f=2),
                     enrolled={1: {"by": 10}}, starts={0: [{"t": 0, "floor": floor, "disk": "own"}]}, results=[({"t": confirmed[0], "node": 0}, Some(outcome=Some(height=confirmed[1])))])
         c.refusal(calls[0], 1)
         return not c.broken
@@ -267,6 +268,69 @@ def overdue():
                     results=[], loss=None, role={2: None}, epoch_at=lambda _: Some(number=0), books={"statements": [[{"entries": [credit]}]], "accounts": []})
         c.receipts()
         assert [words in how for how in c.broken["receipts_settle"]] == [True] * bool(words), (at, c.broken)
+
+
+def every_fault():
+    def gaps(*events):
+        return list(plan.unmet([{"is": "plan", "names": ["kill", "rot"]}, {"is": "fault", "name": "kill"}, {"is": "whole"}, *events]))
+
+    rot, whole, bug = {"is": "fault", "name": "rot"}, {"is": "whole"}, {"is": "known bug", "number": 141, "states": ["no_quorum"]}
+    assert not gaps(rot, whole) and not gaps(rot, bug | {"shown": True}, whole)
+    for events in [], [rot], [rot, {"is": "skipped"}, whole], [rot, bug | {"shown": False}, whole], [rot, bug | {"shown": True, "states": [None]}, whole]:
+        assert len(gaps(*events)) == 1, events
+
+
+def void_invitation():
+    """An invitation was made above height 10, and by 12. Its acceptance was signed after 16, and answered at 20, by the ledger or by a node."""
+    def judged(verdict, changed_at, stewards=(2,), refused_knowing=None):
+        order = {"hash": "h", "by": "invitation", "action": "accept_invitation", "after": 16, "invited": (10, 12)}
+        c = checker(orders={"h": order}, events=defaultdict(list), went_back=check.NEVER, starts={0: [{"t": 0, "disk": "own"}]},
+                    firsts={"h": [Some(verdict=verdict, account=0, device=0, outcome=Some(height=20))] * bool(verdict)},
+                    ledger=bare(wire.Ledger, epochs=[Some(stewards=(1,)), Some(stewards=stewards, after=changed_at)]))
+        c.settings()
+        if refused_knowing:
+            c.refusal({"is": "call", "t": 1, "sent": 1, "node": 0, "hash": "h", "epochs": refused_knowing, "reply": {"refusal": "not_allowed"}}, None)
+        return set(c.broken)
+
+    for right in ("not_allowed", 11), ("not_allowed", 19), ("none", 11), ("none", 17), ("none", 15, (1, 2)), (None, 15, (2,), 2):
+        assert not judged(*right), right
+    for wrong in ("not_allowed", 10), ("not_allowed", 20), ("not_allowed", 15, (1, 2)), ("closed", 15), (None, 15, (2,), 1), ("none", 17, (2,), 2):
+        assert judged(*wrong) == {"no_false_refusal"}, wrong
+    assert judged("none", 15) == {"invitations_tell"}
+
+
+def unpaid():
+    """From height 5 the cooperative has 100, and account 1 owes 50 and has been made good 7 for the spend 3:4, which is account 2's."""
+    c = checker(balance=defaultdict(check.Series), owes=defaultdict(check.Series), limit=defaultdict(check.Series), lent=check.Series(), owner={3: 2},
+                lines=defaultdict(list, {1: [Some(kind="made_good", ref="3:4", amount=7, height=5)]}))
+    c.balance[0].set(5, 100)
+    c.balance[1].set(5, -50)
+    for kind, to, amount, seq, right in (("pay_out", 1, 100, 0, set()), ("pay_out", 1, 101, 0, {"no_funds"}), ("write_off", 1, 50, 0, set()),
+                                         ("write_off", 1, 51, 0, {"not_owed"}), ("made_good", 1, 7, 5, set()), ("made_good", 1, 8, 4, {"not_owed"}),
+                                         ("made_good", 1, 7, 4, {"not_owed", "repeated"}), ("made_good", 2, 7, 5, {"not_owed"})):
+        order = {"pays": (kind, to, amount), "after": 10, "spend": (3, seq)}
+        assert {verdict for verdict in wire.VERDICTS if c.unpayable(order, verdict, 20)} == right, order
+
+
+def lapsed():
+    """The claim window grows from 2 s to 6 s at height 10. An order to honour gets not_owed, some time after its spends were shown."""
+    for opened, waited, right in (5, 999, False), (5, 1000, True), (15, 2999, False), (15, 3000, True):
+        c = checker(opened={1: {"after": opened}}, owner={3: 1}, ledger=Some(epochs=[Some(number=0, after=0, window=2000), Some(number=1, after=10, window=6000)]))
+        assert c.lapsed({"shown": 0, "honours": (3, 1), "after": 20}, [Some(verdict="not_owed", outcome=Some(time=waited))]) == right, (opened, waited)
+
+
+def put_off():
+    """A fault lasts from 10 s to 20 s, and orders to recover are drafted at 30 s and 40 s."""
+    c = checker(events={"fault": [{"t": 10}], "whole": [{"t": 20}], "recover": [{"t": 30}, {"t": 40}]})
+    for what, t, right in ("not yet", 5, []), ("not yet", 15, ["not_cleared"]), ("not yet", 25, []), ("refused", 35, []), ("refused", 45, ["superseded"]):
+        assert [code for code in ("not_cleared", "superseded", "not_allowed") if c.put_off({"is": what, "t": t, "why": f'"{code}"'})] == right, (what, t)
+
+
+def budget():
+    """A device signs a sync that uses 1 MiB each second. The second is recorded twice."""
+    c = checker(signed=defaultdict(list, {("sync", 1): [{"t": t, "hash": t, "size": (1 << 20) - 128} for t in (1, 2, 2, 3)]}))
+    assert [c.over_budget({"t": t}, 1, "sync") for t in (2, 3)] == [False, True]
+    assert not c.over_budget({"t": 3}, 2, "sync") and not c.over_budget({"t": 3}, 1, "receipt")
 
 
 globals()[sys.argv[1]]()

@@ -43,6 +43,7 @@ type Client struct {
 	transport Transport
 	options   Options
 	unhurried atomic.Bool   // no member is waiting for the current call
+	crowded   atomic.Bool   // the last node to confirm a command said that refills were waiting
 	sent      atomic.Uint64 // how many calls have carried a question to a node, or may have
 
 	mu      sync.Mutex
@@ -212,6 +213,7 @@ func (c *Client) submitTo(ctx context.Context, node protocol.Node, command []byt
 	} else if err != nil {
 		return nil, c.showHandovers(ctx, node, f.Outcome)
 	}
+	c.crowded.Store(reply.Crowded)
 	return f, nil
 }
 

@@ -1,27 +1,24 @@
 package client_test
 
 import (
-	"github.com/stretchr/testify/require"
+	"cmp"
 
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	accounts "ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A counter is a device that is set up as the command line sets one up: with a history, and 100 recent entries.
-type counter struct {
-	member
-	history *History
-	lists   *stall
-}
+type counter struct{ member }
 
 func (n *network) newCounter(id device.Identity) counter {
-	lists := new(stall)
-	c := counter{member{memory: new(device.Memory), n: n}, lists.openHistory(), lists}
+	c := counter{member{memory: new(device.Memory), n: n}}
 	config := n.config()
-	config.Recent, config.History = 100, c.history
+	config.Light = false
 	c.Device = fixture.Must(device.Create(c.memory, config, id))
 	return c
 }
@@ -46,17 +43,39 @@ func (n *network) addCounter(account protocol.AccountID, replaces ...protocol.De
 
 // visit is `tallyline sync`.
 func (c counter) visit() Reconnected {
-	client := c.n.client()
-	r := fixture.Must(client.Refresh(c.n.soon(), c.Device, c.history, ReconnectOptions{MaxNews: 100, Till: true}))
-	for r.MaxNews > 0 && r.Account != nil && !r.Synced.Rush && c.history.Lacks() {
-		require.NoError(c.n.t, client.Fill(c.n.soon(), c.Device, c.history))
-	}
-	return r
+	return fixture.Must(accounts.Account{Device: c.Device}.Sync(c.n.soon(), c.n.client(), ReconnectOptions{MaxNews: 100, Till: true}))
+}
+
+var withTill = accounts.WithTill
+
+func invoice(d *device.Device, amount protocol.Amount, standing bool) (string, error) {
+	r, err := accounts.Account{Device: d}.Request(accounts.Asking{Amount: amount, Standing: standing})
+	return r.Text, err
+}
+
+func readRequest(d *device.Device, text string) (accounts.Draft, error) {
+	return accounts.Account{Device: d}.Read(text)
+}
+
+func receive(d *device.Device, text, ref string, amount protocol.Amount) (sales.Taken, error) {
+	v, err := accounts.Account{Device: d}.Receive(fixture.Must(device.ParseReceipt(text)), sales.Counter{Ref: ref, Amount: amount})
+	return v.Taken, cmp.Or(err, accounts.Account{Device: d}.Told(v.Ticket))
+}
+
+func openBills(d *device.Device) []sales.OpenBill {
+	return fixture.Must(device.FromTable(d, (*sales.Table).OpenBills))
 }
 
 // show is `tallyline receive`.
-func (c counter) show(receipt string) Received {
-	return fixture.Must(Receive(c.Device, c.history, receipt, "", 0))
+func (c counter) show(receipt string) sales.Taken {
+	return fixture.Must(receive(c.Device, receipt, "", 0))
 }
 
-func calledGood(r Received) bool { return r.Progress == device.Saved }
+func calledGood(r sales.Taken) bool { return r.Progress == device.Saved }
+
+// successor retires a device, which is then heard of no more, and adds another.
+func (c counter) successor() counter {
+	id := c.Identity()
+	fixture.Must(c.n.client().Order(c.n.soon(), protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key))
+	return c.n.addCounter(id.Account)
+}

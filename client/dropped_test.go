@@ -31,7 +31,7 @@ func TestADeviceWhoseEnrolmentWasLostStopsKeepsWhatItHoldsAndCanBeRetired(t *tes
 			heir = w.open(100_00)
 		}
 		fixture.WantCode(t, pat.refresh(), device.Stranded)
-		pat.Device = fixture.Must(device.Open(pat.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now, History: pat.history}))
+		pat.Device = fixture.Must(device.Open(pat.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now}))
 		_, err := pat.Pay(device.Bill{To: shop.number(), Amount: 1})
 		fixture.WantCode(t, err, device.Stranded)
 		_, err = pat.Invoice(1)
@@ -169,7 +169,7 @@ func TestADroppedDeviceSaysOfEveryReceiptThatItCannotSettleIt(t *testing.T) {
 	w.acceptLoss()
 	w.open(0) // it gets Ana's number
 	require.NoError(t, tom.refresh())
-	elsewhere := fixture.Must(tom.Pay(device.Bill{To: ana.number(), Amount: 1_00, Ref: WithTill("", 99)})).Receipt
+	elsewhere := fixture.Must(tom.Pay(device.Bill{To: ana.number(), Amount: 1_00, Ref: withTill("", 99)})).Receipt
 	fixture.WantCode(t, ana.refresh(), device.Stranded)
 
 	require.Equal(t, device.Stranded, fixture.Must(ana.Receive(elsewhere)).Why)

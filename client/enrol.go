@@ -61,6 +61,10 @@ func (c *Client) Enrol(ctx context.Context, d *device.Device, account protocol.A
 // InvitationVoid refuses an invitation that has expired, or that somebody has accepted.
 const InvitationVoid protocol.Code = "invitation_void"
 
+// ErrRecoveryKey refuses an invitation whose words are the account's recovery key.
+var ErrRecoveryKey error = protocol.Errorf(InvitationVoid, "these words are the account's recovery key, and not an invitation; "+
+	"if you wrote them down yourself, add a device with them; if they were sent to you, the sender can use your account, so tell a steward")
+
 // Accept takes up an invitation: in one order, the account gets a recovery key that no steward has seen, and d
 // as its only device. The caller must have saved that key. Accept can be repeated if it is cut off.
 func (c *Client) Accept(ctx context.Context, d *device.Device, n NewDevice, invitation, recovery protocol.RecoveryKey) error {
@@ -69,6 +73,9 @@ func (c *Client) Accept(ctx context.Context, d *device.Device, n NewDevice, invi
 		Key: protocol.PublicKeyOf(d.Identity().Key), Name: n.Name, Recovery: recovery.Public(),
 	}, invitation.Private(), recovery.Private())
 	if protocol.CodeOf(err) == protocol.NotAllowed {
+		if _, err := c.Reader(invitation.Private()).Account(ctx, invitation.Account); err == nil {
+			return ErrRecoveryKey
+		}
 		return protocol.Errorf(InvitationVoid, "the invitation has expired or been used; if you did not use it, tell a steward, who can send another")
 	}
 	return err
@@ -79,7 +86,7 @@ func (c *Client) enrol(ctx context.Context, d *device.Device, n NewDevice, add p
 	if err := d.SetOnline(n.Online); err != nil {
 		return err
 	}
-	result, err := c.Order(ctx, add, keys...)
+	result, err := c.addOrRegain(ctx, d, add, keys...)
 	if protocol.CodeOf(err) == protocol.AlreadyEnrolled { // an earlier try worked, and its answer was lost
 		return c.join(ctx, d, add.Account, &n)
 	} else if err != nil {

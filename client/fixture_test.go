@@ -26,6 +26,7 @@ type manner struct {
 	view    func(*protocol.View)         // alters what it then signs
 	status  *protocol.Certificate        // what it shows as its newest
 	idle    bool                         // it passes over the hand-ins that come with a query
+	crowded bool                         // it says that refills are waiting
 	alone   bool                         // it gets no honest node's signature on an update
 }
 
@@ -107,7 +108,7 @@ func (n *network) reach(ctx context.Context, node protocol.Node, submits int) cl
 	defer cancel()
 	<-delay.Done()
 	fault := clienttest.Fault{Down: cmp.Or(ctx.Err(), m.err), Lenient: true, Confirm: m.confirm, Answer: m.view, Show: m.status}
-	fault.Idle, fault.Alone = m.idle, m.alone
+	fault.Idle, fault.Alone, fault.Crowded = m.idle, m.alone, m.crowded
 	accomplice := func(other protocol.Node) bool {
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -130,6 +131,15 @@ func (n *network) Read(ctx context.Context, node protocol.Node, query []byte) ([
 
 func (n *network) Status(ctx context.Context, node protocol.Node, epoch uint32) (Status, error) {
 	return n.reach(ctx, node, 0).Status(ctx, node, epoch)
+}
+
+func (n *network) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advice, error) {
+	for ends := time.Now().Add(min(wait.For, LongestCall)); ; { // a second at a time, since the node's manner may change
+		wait.For = min(time.Until(ends), time.Second)
+		if advice, err := n.reach(ctx, node, 0).Wait(ctx, node, wait); err != nil || advice.Word != NotYet || !time.Now().Before(ends) {
+			return advice, err
+		}
+	}
 }
 
 // A member is a device under test, with its storage.

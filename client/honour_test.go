@@ -7,7 +7,6 @@ import (
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -17,8 +16,9 @@ type lostPhone struct {
 	shop, mill, friend, phone keptDevice
 }
 
-func newLostPhone(t *testing.T) *lostPhone {
-	w := newBackedUp(t)
+func newLostPhone(t *testing.T) *lostPhone { return lostPhoneIn(newBackedUp(t)) }
+
+func lostPhoneIn(w *backedUp) *lostPhone {
 	x := &lostPhone{backedUp: w, shop: w.open(0), mill: w.open(0), friend: w.open(0), phone: w.open(10_00)}
 	w.taken.Store(true)
 	x.raiseLimit()
@@ -53,23 +53,58 @@ func (x *lostPhone) honour(first uint64, amount protocol.Amount) protocol.Code {
 	return x.live.Try(protocol.Action{Kind: protocol.Honour, Account: x.phone.number(), Device: x.phone.Identity().Device, First: first, Amount: amount}).Code
 }
 
+// charge has the stewards make a sale good from the phone's own account.
+func (x *lostPhone) charge(till keptDevice, sale device.Received) protocol.Code {
+	return x.live.Try(protocol.Action{
+		Kind: protocol.ChargePayer, Account: x.phone.number(), To: till.number(), Amount: sale.Amount, Spend: sale.SpendID, Sale: sale.Entry.ShortHash(),
+	}).Code
+}
+
 func (x *lostPhone) wantBalances(shop, mill, friend protocol.Amount) {
 	x.t.Helper()
 	require.Equal(x.t, []protocol.Amount{shop, mill, friend}, []protocol.Amount{x.shop.balance(), x.mill.balance(), x.friend.balance()})
 }
 
-func TestAPaymentWhoseReceiptNobodySawIsHonouredWithTheSalesAfterIt(t *testing.T) {
+func TestWhatALostPhonePaidFromALostGrantIsChargedToItsAccountWithinTheLimit(t *testing.T) {
+	x := newLostPhone(t)
+	x.sync(x.phone)
+	sale := x.shop.sellsTo(x.phone, 70_00)
+	x.acceptLoss()
+	x.report()
+	x.sync(x.shop)
+	require.Equal(t, protocol.NoFunds, x.charge(x.shop, sale))
+	x.raiseLimit()
+	require.Equal(t, protocol.OK, x.charge(x.shop, sale))
+	require.Equal(t, protocol.Repeated, x.charge(x.shop, sale))
+	x.sync(x.shop)
+	x.wantBalances(70_00, 0, 0)
+	require.EqualValues(t, -70_00, x.phone.balance())
+}
+
+func TestAPayerThatWasChargedIsRepaidIfItsSpendIsConfirmedAfterAll(t *testing.T) {
+	x := newLostPhone(t)
+	x.sync(x.phone)
+	sale := x.shop.sellsTo(x.phone, 30_00)
+	x.lose()
+	x.sync(x.shop)
+	require.Equal(t, protocol.OK, x.charge(x.shop, sale))
+	x.sync(x.phone, x.shop)
+	require.Equal(t, sale.Seq, x.live.Account(x.phone.number()).Devices[0].Tip)
+	x.wantBalances(30_00, 0, 0)
+	require.EqualValues(t, -30_00, x.phone.balance())
+}
+
+func TestASaleIsChargedToItsPayerThoughNobodySawTheReceiptBeforeIt(t *testing.T) {
 	x := newLostPhone(t)
 	x.sync(x.phone)
 	fixture.Must(x.phone.Pay(device.Bill{To: x.mill.number(), Amount: 15_00})) // more than the grant in the backup
-	x.shop.sellsTo(x.phone, 70_00)
+	sale := x.shop.sellsTo(x.phone, 70_00)
 	x.lose()
 	x.report()
 	x.sync(x.shop)
-	first := x.live.Account(x.phone.number()).Devices[0]
-	require.Equal(t, protocol.OK, x.honour(first.Tip+1, first.Owed))
+	require.Equal(t, protocol.OK, x.charge(x.shop, sale))
 	x.sync(x.shop)
-	x.wantBalances(70_00, 15_00, 0)
+	x.wantBalances(70_00, 0, 0)
 }
 
 // A thief takes the first sale's number, and the stewards try to honour the second sale.
@@ -111,7 +146,7 @@ func TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork(t *testing.T) {
 
 			payments := fixture.Must(x.phone.Payments())
 			require.Len(t, payments, 2)
-			reopened := fixture.Must(device.Open(x.phone.memory.Clone(), device.Config{Roster: x.live.Founding, Now: x.live.Now, Recent: 100, History: x.phone.history}))
+			reopened := fixture.Must(device.Open(x.phone.memory.Clone(), device.Config{Roster: x.live.Founding, Now: x.live.Now, Recent: 100}))
 			require.Equal(t, payments, fixture.Must(reopened.Payments()))
 			for _, p := range payments {
 				till := map[protocol.AccountID]keptDevice{x.shop.number(): x.shop, x.mill.number(): x.mill}[p.To]
@@ -127,40 +162,39 @@ func TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork(t *testing.T) {
 	}
 }
 
-// The runbook has one order for each grant, since a receipt from the second lies behind a gap until the first is paid.
-func TestSalesFromTwoLostGrantsAreHonouredOneGrantAtATime(t *testing.T) {
+// A receipt from the second grant lies behind a gap, so the ledger never hears of it.
+func TestSalesFromTwoLostGrantsAreChargedToTheirPayerInAnyOrder(t *testing.T) {
 	x := newLostPhone(t)
 	x.sync(x.phone)
-	x.shop.sellsTo(x.phone, 40_00)
+	first := x.shop.sellsTo(x.phone, 40_00)
 	x.sync(x.phone)
-	x.mill.sellsTo(x.phone, 30_00)
+	second := x.mill.sellsTo(x.phone, 30_00)
 	x.lose()
 	x.report()
 	x.sync(x.shop, x.mill)
-	require.Equal(t, protocol.NotOwed, x.honour(1, 70_00))
-	require.Equal(t, protocol.OK, x.honour(1, 40_00))
+	require.Equal(t, protocol.OK, x.charge(x.mill, second))
+	require.Equal(t, protocol.OK, x.charge(x.shop, first))
 	x.sync(x.shop, x.mill)
-	require.Equal(t, protocol.OK, x.honour(2, 30_00))
-	x.sync(x.mill)
 	x.wantBalances(40_00, 30_00, 0)
 }
 
-func TestAnHonourThatIsGivenBeforeItsPayeeHandsInPaysNoThief(t *testing.T) {
-	if knownbug.Shown(t, 994, `the thief was paid`) {
-		return
-	}
-	x := newLostPhone(t)
-	x.sync(x.phone)
-	thief := x.image()
-	sale := x.shop.sellsTo(x.phone, 70_00)
-	x.friend.sellsTo(thief, 70_00)
-	x.lose()
-	x.report()
-	x.sync(x.friend)
-	x.honour(sale.Seq, sale.Amount)
-	x.sync(x.friend)
-	if x.friend.balance() != 0 {
-		t.Error("the thief was paid")
+func TestAfterALossTheShopIsPaidAndNoThiefWhoeverHandsInFirst(t *testing.T) {
+	for _, thiefFirst := range []bool{false, true} {
+		x := newLostPhone(t)
+		x.sync(x.phone)
+		thief := x.image()
+		sale := x.shop.sellsTo(x.phone, 70_00)
+		x.friend.sellsTo(thief, 70_00)
+		x.lose()
+		if x.report(); !thiefFirst {
+			x.sync(x.shop) // The thief's receipt then gets the phone barred.
+		}
+		x.sync(x.friend)
+		require.Equal(t, protocol.NotOwed, x.honour(sale.Seq, sale.Amount))
+		require.Equal(t, protocol.OK, x.charge(x.shop, sale))
+		x.sync(x.friend, x.shop, x.friend)
+		x.wantBalances(70_00, 0, 0)
+		require.EqualValues(t, -70_00, x.phone.balance())
 	}
 }
 

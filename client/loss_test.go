@@ -13,7 +13,6 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -29,9 +28,8 @@ type backedUp struct {
 // A keptDevice is set up as the command line does it.
 type keptDevice struct {
 	*device.Device
-	history *History
-	memory  *device.Memory
-	world   *backedUp
+	memory *device.Memory
+	world  *backedUp
 }
 
 func newBackedUp(t *testing.T) *backedUp {
@@ -44,8 +42,8 @@ func (w *backedUp) open(limit protocol.Amount) keptDevice {
 	if !w.taken.Load() {
 		w.backup.Open(limit, key)
 	}
-	d := keptDevice{world: w, memory: new(device.Memory), history: OpenHistory(folder.History(w.t.TempDir()))}
-	config := device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, Recent: 100, History: d.history}
+	d := keptDevice{world: w, memory: new(device.Memory)}
+	config := device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, Recent: 100}
 	d.Device = fixture.Must(device.Create(d.memory, config, device.Identity{Key: key, Account: account, Device: id}))
 	require.NoError(w.t, d.SetWant(protocol.MaxAmount))
 	require.NoError(w.t, d.refresh())
@@ -72,7 +70,7 @@ func (d keptDevice) refresh() error {
 			_, _ = w.backup.Submit(command)
 		}
 	}}
-	_, err := New(d.Roster(), nodes, Options{}).Refresh(ctx, d.Device, d.history, ReconnectOptions{MaxNews: 100, HandIn: true})
+	_, err := New(d.Roster(), nodes, Options{}).Refresh(ctx, d.Device, ReconnectOptions{MaxNews: 100, HandIn: true})
 	return err
 }
 
@@ -84,23 +82,6 @@ func (d keptDevice) sellsTo(payer keptDevice, amount protocol.Amount) device.Rec
 	return fixture.Must(d.Receive(fixture.Must(payer.Pay(device.Bill{To: d.number(), Amount: amount})).Receipt))
 }
 
-func TestATillAsksAgainAboutReceiptsThatWereConfirmedInLostBlocks(t *testing.T) {
-	w := newBackedUp(t)
-	shop, payer := w.open(100_00), w.open(100_00)
-	w.taken.Store(true)
-	sale := shop.sellsTo(payer, 40_00)
-	require.NoError(t, shop.refresh()) // The payer is never heard of again.
-	require.EqualValues(t, 40_00, shop.balance())
-
-	w.acceptLoss()
-	for range 3 {
-		require.NoError(t, shop.refresh())
-	}
-	said := fixture.Must(shop.Receipts())[0].Progress
-	refunds, _ := shop.Refunds(sale.SpendID, device.WholeHistory)
-	require.False(t, said == device.Confirmed && shop.balance() == 0, "the till calls 40.00 confirmed, and offers to refund %s, but its account has %s", refunds.Rest.Amount, shop.balance())
-}
-
 func TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed(t *testing.T) {
 	w := newBackedUp(t)
 	shop, payer := w.open(0), w.open(1000_00)
@@ -109,7 +90,7 @@ func TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed(t *testing.T) {
 		fixture.Must(payer.Spend(device.Bill{To: shop.number(), Amount: 1_00}))
 	}
 	require.NoError(t, payer.refresh())
-	require.NoError(t, New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), payer.Device, payer.history))
+	fixture.Must(New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), payer.Device))
 
 	w.acceptLoss()
 	for range 3 {
@@ -169,53 +150,6 @@ func TestATillDoesNotTurnAwayAnHonestDeviceThatHasALostCheatsNumber(t *testing.T
 	require.NoError(t, shop.refresh())
 	_, err = shop.Receive(fixture.Must(honest.Pay(device.Bill{To: shop.number(), Amount: 5_00})).Receipt)
 	require.NoError(t, err)
-}
-
-func TestATillRemembersARefundThatALossDidNotTouch(t *testing.T) {
-	w := newBackedUp(t)
-	shop, payer := w.open(1000_00), w.open(100_00)
-	sale := shop.sellsTo(payer, 40_00)
-	fixture.Must(shop.Spend(sale.Refunding()))
-	for range 100 {
-		fixture.Must(shop.Spend(device.Bill{To: protocol.Reserve, Amount: 1}))
-	}
-	require.NoError(t, shop.refresh())
-	left := func() protocol.Amount {
-		for shop.history.Lacks() {
-			require.NoError(t, New(shop.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), shop.Device, shop.history))
-		}
-		return fixture.Must(shop.Refunds(sale.SpendID, device.WholeHistory)).Rest.Amount
-	}
-	require.Zero(t, left())
-	w.taken.Store(true)
-
-	w.acceptLoss()
-	require.NoError(t, shop.refresh())
-	require.EqualValues(t, -1_00, shop.balance())
-	require.Zero(t, left(), "it would pay this much back a second time")
-}
-
-func TestAfterALossATillHandsInAgainWhatWasLostAndReportsNoSaleTwice(t *testing.T) {
-	w := newBackedUp(t)
-	shop, payer := w.open(0), w.open(100_00)
-	shop.sellsTo(payer, 1_00)
-	require.NoError(t, shop.refresh())
-	require.NoError(t, payer.refresh())
-	w.taken.Store(true)
-	shop.sellsTo(payer, 40_00)
-	require.NoError(t, shop.refresh())
-
-	w.acceptLoss()
-	require.NoError(t, shop.Learn(w.live.Roster()))
-	for _, r := range fixture.Must(shop.Receipts()) {
-		fixture.WantCode(t, r.Doubt(), device.ConfirmedBeforeLoss)
-	}
-	settled := fixture.Must(New(shop.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Settle(t.Context(), shop.Device, true))
-	require.Equal(t, Settled{HandedIn: settled.HandedIn}, settled)
-	require.EqualValues(t, 41_00, shop.balance())
-	for _, r := range fixture.Must(shop.Receipts()) {
-		require.Equal(t, device.Confirmed, r.Progress)
-	}
 }
 
 func TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered(t *testing.T) {
@@ -284,46 +218,4 @@ func TestLong_ATillKeepsEveryHandInOfAPaidReceiptButNotInItsRecord(t *testing.T)
 	require.Equal(t, []device.Progress{device.Confirmed, device.Confirmed}, []device.Progress{state(early), state(late)})
 	require.Zero(t, fixture.Must(shop.Status()).Waiting)
 	require.EqualValues(t, 41_00+10*protocol.MaxTailEntries/2, shop.balance())
-}
-
-func TestAReceiptThatBringsNewsOfALossIsNotJudgedByTheLinesFromBeforeIt(t *testing.T) {
-	w := newBackedUp(t)
-	shop := w.open(100_00)
-	w.taken.Store(true)
-	gone := w.open(100_00)
-	first := shop.sellsTo(gone, 20_00)
-	require.NoError(t, gone.refresh())
-	require.NoError(t, shop.refresh())
-	w.acceptLoss()
-
-	second := shop.sellsTo(w.open(100_00), 7_00)
-	require.Equal(t, first.SpendID, second.SpendID)
-	require.Equal(t, device.Saved, second.Progress)
-}
-
-// interrupted is a history that lets something happen between a search and the operation that uses it.
-type interrupted struct {
-	*History
-	meanwhile func()
-}
-
-func (h interrupted) Role() device.Role {
-	h.meanwhile()
-	return h.History.Role()
-}
-
-func TestARefundIsNotJudgedByLinesFromBeforeALossThatAnotherProcessHasHeardOf(t *testing.T) {
-	w := newBackedUp(t)
-	shop := w.open(100_00)
-	w.taken.Store(true)
-	gone := w.open(100_00)
-	sale := shop.sellsTo(gone, 20_00)
-	require.NoError(t, gone.refresh())
-	require.NoError(t, shop.refresh())
-	w.acceptLoss()
-
-	history := interrupted{shop.history, func() { require.NoError(t, shop.Learn(w.live.Roster())) }}
-	shop.Device = fixture.Must(device.Open(shop.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now, History: history}))
-	_, err := shop.Pay(sale.Refunding())
-	fixture.WantCode(t, err, device.ConfirmedBeforeLoss)
 }

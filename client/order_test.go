@@ -237,6 +237,7 @@ func TestAnOrderTakesEffectOnceThoughTheClientLastHeardTheTimeADayAgo(t *testing
 // One steward's copy was confirmed while it fell short. The threshold is lowered, and three nodes hide that.
 func TestAnOldConfirmationOfTheSameBytesDoesNotMisleadNewStewards(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
+		n.Committee = ledgertest.Found(ledgertest.Options{Rules: 1})
 		dues := protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 3}, AtOnce: true, Ref: "dues"}
 		n.Order(dues)
 		order := protocol.NewOrder(dues, protocol.TimeOf(n.Now().Add(time.Hour)))
@@ -253,6 +254,7 @@ func TestAnOldConfirmationOfTheSameBytesDoesNotMisleadNewStewards(t *testing.T) 
 
 func TestARepeatOfTheDuesThatExpiredOnItsWayIsGivenAgain(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
+		n.Committee = ledgertest.Found(ledgertest.Options{Rules: 1})
 		dues := protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 3}, AtOnce: true, Ref: "dues"}
 		n.Order(dues)
 		mistake := protocol.NewOrder(protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 300}}, protocol.TimeOf(n.Now()).Add(protocol.DraftLife))

@@ -17,7 +17,7 @@ func WithProgress(ctx context.Context, tell func()) context.Context {
 func Patiently(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	watchdog := time.AfterFunc(limit, cancel)
-	return WithProgress(ctx, func() { watchdog.Reset(limit) }), func() { watchdog.Stop(); cancel() }
+	return WithProgress(ctx, func() { watchdog.Reset(limit); progressed(ctx) }), func() { watchdog.Stop(); cancel() }
 }
 
 func progressed(ctx context.Context) {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -39,31 +40,13 @@ func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
 		if err != nil {
 			return err
 		}
-		if err := s.noteWaits(open); err != nil {
-			return err
-		}
-		if due = slices.DeleteFunc(open, func(m *receipt) bool { return !m.due() }); len(due) == 0 {
+		if due = slices.DeleteFunc(open, func(m *receipt) bool { return !m.Due() }); len(due) == 0 {
 			return nil
 		}
 		if err := s.handIn(ctx, due, first); err != nil {
 			return err
 		}
 	}
-}
-
-// noteWaits has the device keep the reason of each open receipt for which there is no more to be done.
-func (s *settling) noteWaits(open []*receipt) error {
-	var changed []device.Unsettled
-	for _, m := range open {
-		if why := m.waits(); !m.due() && why != m.Waits {
-			m.Waits = why
-			changed = append(changed, m.Unsettled)
-		}
-	}
-	if len(changed) == 0 {
-		return nil
-	}
-	return s.device.NoteWaits(changed)
 }
 
 // lookUp asks about spends, each named by its entry, and returns a view of each.
@@ -96,7 +79,7 @@ func (s *settling) review(ctx context.Context, receipts []*receipt) (open []*rec
 		}
 		unpaid = nil
 		for i, m := range receipts {
-			if m.readView(&views[i]); !m.paid && !m.bounced {
+			if m.ReadView(&views[i]); !m.Paid && !m.Bounced {
 				unpaid = append(unpaid, m)
 			}
 		}
@@ -107,10 +90,10 @@ func (s *settling) review(ctx context.Context, receipts []*receipt) (open []*rec
 			return nil, err
 		}
 		for i, m := range some {
-			m.readView(&views[i])
+			m.ReadView(&views[i])
 		}
 	}
-	return s.judge(s.client.Newest().Time, receipts)
+	return s.judge(sales.Answers{Stamp: protocol.Stamp{Epoch: s.epoch, Height: s.client.Newest().Height}, At: s.client.Newest().Time, Questions: receipts})
 }
 
 func naming(receipts []*receipt) (q protocol.Query) {
@@ -125,7 +108,7 @@ func (s *settling) show(ctx context.Context, receipts []*receipt) ([]protocol.Sp
 	q := naming(receipts)
 	q.Shown = make([]protocol.Shown, len(receipts))
 	for i, m := range receipts {
-		raw, err := s.device.HandIn(m.Unsettled)
+		raw, err := s.device.HandIn(*m)
 		if err != nil {
 			return nil, err
 		}
@@ -187,7 +170,7 @@ func (s *settling) reportRivals(ctx context.Context) error {
 	}
 	s.inOffice.Store(false) // a rival may have come since
 	for _, rival := range bySpend(rivals) {
-		if err := s.reportRival(ctx, rival.Unsettled); err != nil {
+		if err := s.reportRival(ctx, *rival); err != nil {
 			return err
 		}
 	}
@@ -195,7 +178,7 @@ func (s *settling) reportRivals(ctx context.Context) error {
 }
 
 // reportRival hands in a rival. The device keeps it until the payer is barred or cleared.
-func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) error {
+func (s *settling) reportRival(ctx context.Context, rival receipt) error {
 	command, err := s.device.HandIn(rival)
 	if err != nil {
 		return err
@@ -209,7 +192,7 @@ func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) erro
 		return err
 	case code == protocol.UnknownDevice: // there is nobody to bar
 	default:
-		views, err := s.show(ctx, []*receipt{{Unsettled: rival}})
+		views, err := s.show(ctx, []*receipt{&rival})
 		if err != nil || views[0].Barred == protocol.OK && views[0].Line == nil && !views[0].Bounced { // a spend that was paid or bounced was no fork
 			return err
 		}
@@ -218,7 +201,7 @@ func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) erro
 }
 
 // accuse sends a rival's hand-in together with that of the receipt which has its number.
-func (s *settling) accuse(ctx context.Context, rival device.Unsettled, second []byte) error {
+func (s *settling) accuse(ctx context.Context, rival receipt, second []byte) error {
 	kept, err := s.device.Unsettled()
 	for _, k := range kept {
 		if k.SpendID != rival.SpendID {
@@ -252,7 +235,7 @@ func (s *settling) handIn(ctx context.Context, receipts []*receipt, first bool) 
 		payers := receipts[:n]
 		receipts = receipts[n:]
 		group.Go(func() error {
-			if first && len(payers) > fewReceipts && !slices.ContainsFunc(payers, (*receipt).displaced) {
+			if first && len(payers) > fewReceipts && !slices.ContainsFunc(payers, (*receipt).Displaced) {
 				return s.handInCarriers(ctx, payers, &sent)
 			}
 			return s.handInEach(ctx, payers, &sent)
@@ -291,23 +274,23 @@ func (s *settling) handInCarriers(ctx context.Context, receipts []*receipt, sent
 func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *atomic.Int64) error {
 	gap, inVain := uint64(math.MaxUint64), 0
 	for _, m := range receipts {
-		stretches, command, err := s.device.HandIns(m.Unsettled)
+		stretches, command, err := s.device.HandIns(*m)
 		if err != nil {
 			return err
 		} else if len(command) == 0 { // the device has lost it, so only its payer can bring it back
-			m.handedIn, m.accused = true, true
+			m.HandedIn, m.Accused = true, true
 			continue
 		}
 		after, _ := s.tailOf(command)
-		if m.putOff = inVain >= batchBytes && after >= gap && len(stretches) == 0 && !m.displaced(); m.putOff {
+		if m.PutOff = inVain >= batchBytes && after >= gap && len(stretches) == 0 && !m.Displaced(); m.PutOff {
 			continue
 		}
 		if err := s.handInOne(ctx, m, stretches, command); err != nil {
 			return err
 		}
-		if sent.Add(1); m.verdict == protocol.Gap {
+		if sent.Add(1); m.Verdict == protocol.Gap {
 			gap, inVain = min(gap, after), inVain+len(command)
-		} else if m.verdict == protocol.OK {
+		} else if m.Verdict == protocol.OK {
 			gap = math.MaxUint64 // this may have filled it
 		}
 	}
@@ -315,12 +298,12 @@ func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *at
 }
 
 func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte, command []byte) error {
-	m.accused = m.displaced()
+	m.Accused = m.Displaced()
 	if m.Forged(s.client.Roster()) { // It will most likely be denied, and need not go twice. If this fails, submit tries again.
 		_ = s.proveInOffice(ctx)
 	}
-	f, err := s.submit(ctx, command, m.accused)
-	if len(stretches) > 0 && !m.confirmed && mayBeGap(f, err) {
+	f, err := s.submit(ctx, command, m.Accused)
+	if len(stretches) > 0 && !m.Confirmed && mayBeGap(f, err) {
 		var lacking [][]byte
 		if lacking, err = s.unconfirmed(ctx, stretches, 0); err != nil {
 			return err
@@ -331,16 +314,16 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte
 			if err != nil {
 				return err
 			}
-			m.spent = len(lacking) == 0
+			m.Spent = len(lacking) == 0
 		}
 	}
 	switch code := protocol.CodeOf(err); code {
 	case protocol.OK:
-		m.handedIn, m.sequenced, m.verdict = true, true, f.Result.Code
+		m.HandedIn, m.Sequenced, m.Verdict = true, true, f.Result.Code
 	case protocol.Unavailable:
 		return err
 	default: // the committee's refusal of one receipt must not hold up the rest
-		m.handedIn, m.verdict = true, code
+		m.HandedIn, m.Verdict = true, code
 		progressed(ctx)
 	}
 	return nil

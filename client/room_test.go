@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -34,7 +35,7 @@ func (f *forever) Read(b []byte) (int, error) {
 func (m member) stretchBytes() (n int) {
 	m = m.backup()
 	for _, r := range fixture.Must(m.Receipts()) {
-		stretches, _, err := m.HandIns(device.Unsettled{Received: r})
+		stretches, _, err := m.HandIns(sales.Question{Received: r})
 		if err != nil {
 			panic(err)
 		}
@@ -159,8 +160,9 @@ func TestLong_ATillTakesEveryStretchOfAReceiptThatIsLongerThanItReadsAtOnce(t *t
 			end += protocol.StretchEntries
 			require.Equal(t, end-protocol.MaxTailEntries, fixture.Must(protocol.DecodeCommand(n.Founding.Ledger, raw)).HandIn.Seq)
 		}
-		open[0].Waits = device.NeedsRest
-		require.NoError(t, shop.NoteWaits(open))
+		open[0].HandedIn, open[0].Spent = true, true
+		_, _, err = shop.Settle(sales.Answers{Questions: []*sales.Question{&open[0]}})
+		require.NoError(t, err)
 	}
 	require.EqualValues(t, stretches*protocol.StretchEntries, end)
 }

@@ -25,7 +25,7 @@ func TestInARushASyncReadsOnlyWhatCannotWait(t *testing.T) {
 		"the caller asks":       {options: ReconnectOptions{Read: true}, reads: true, informing: true},
 		"told no balance":       {paused: true, reads: true, informing: true},
 		"a receipt":             {receipt: true, reads: true, informing: true},
-		"back for it":           {options: ReconnectOptions{Returning: true}, receipt: true, asked: true},
+		"back for it":           {options: ReconnectOptions{Returning: true}, receipt: true, asked: true, reads: true, informing: true},
 		"back, and yet to ask":  {options: ReconnectOptions{Returning: true}, receipt: true, reads: true, informing: true},
 		"back after the rush":   {options: ReconnectOptions{Returning: true}, receipt: true, calm: true, reads: true, informing: true},
 		"back with none to ask": {options: ReconnectOptions{Returning: true}, informing: true},
@@ -86,17 +86,36 @@ func TestADeviceThatComesBackByItselfTakesOnePlaceInACrowd(t *testing.T) {
 	})
 }
 
-func TestADeviceThatHadToQueueLeavesItsReadsUntilTheCrowdIsRefilled(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		payer, shop := n.newMember(10), n.newMember(0)
-		fixture.Must(shop.Receive(payer.pay(shop, 7)))
-		payer.sync()
-		n.rush()
-		r := fixture.Must(n.over(&link{usual: 6 * time.Second}, Options{}).Reconnect(n.soon(), shop.Device, ReconnectOptions{}))
-		require.Equal(t, []any{true, 0, true}, []any{r.Synced.Rush, len(r.Settled.Paid), r.ComeBack > 0})
-		n.rush()
-		require.Len(t, fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{Returning: true})).Settled.Paid, 1)
-	})
+func TestADeviceLeavesItsReadsOnlyUntilTheCrowdIsRefilled(t *testing.T) {
+	for name, c := range map[string]struct{ queued, crowdLasts, least, most time.Duration }{
+		"a crowd":                     {6 * time.Second, 10500 * ms, 10500 * ms, 11500 * ms},
+		"a node that feigns a crowd":  {50 * ms, never, 0, 2 * time.Second},
+		"a slow link, and no crowd":   {6 * time.Second, 0, 0, 0},
+		"a crowd that lasts for ever": {20 * time.Second, never, 42 * time.Second, 70 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, n *network) {
+				payer, shop := n.newMember(10), n.newMember(0)
+				fixture.Must(shop.Receive(payer.pay(shop, 7)))
+				payer.sync()
+				n.rush()
+				n.set(manner{crowded: c.crowdLasts > 0}, all...)
+				queue := &link{usual: c.queued}
+				r := fixture.Must(n.over(queue, Options{Patience: never}).Reconnect(n.soon(), shop.Device, ReconnectOptions{Refilled: func(Synced) { queue.usual = 0 }}))
+				refilled := time.Now()
+				if c.crowdLasts > 0 {
+					require.Equal(t, []any{true, 0, true}, []any{r.Synced.Rush, len(r.Settled.Paid), r.ComeBack > 0})
+					defer time.AfterFunc(c.crowdLasts, func() { n.set(manner{}, all...) }).Stop()
+					require.NoError(t, n.client().Await(t.Context(), r.Appointment))
+				}
+				require.WithinRange(t, time.Now(), refilled.Add(c.least), refilled.Add(c.most))
+				if c.crowdLasts > 0 {
+					r = fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{Keeps: r.Appointment}))
+				}
+				require.Equal(t, []any{true, 1}, []any{r.Synced.Rush, len(r.Settled.Paid)})
+			})
+		})
+	}
 }
 
 func TestNotEvenAnEndlessRushKeepsADeviceFromReading(t *testing.T) {
@@ -135,10 +154,10 @@ func TestARushDoesNotKeepATillFromHearingOfABar(t *testing.T) {
 func TestATillWithAReceiptWaitingHearsOfABarInARush(t *testing.T) {
 	for name, c := range map[string]struct {
 		options ReconnectOptions
-		delay   time.Duration
+		crowded bool
 	}{
 		"it comes back for the receipt": {options: ReconnectOptions{Returning: true}},
-		"its refill was slow":           {delay: 6 * time.Second},
+		"its node is crowded":           {crowded: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
@@ -154,9 +173,10 @@ func TestATillWithAReceiptWaitingHearsOfABarInARush(t *testing.T) {
 				require.Equal(t, protocol.Forked, cheat.barred())
 				n.Pass(time.Minute)
 				n.rush()
-				r := fixture.Must(n.over(&link{usual: c.delay}, Options{}).Reconnect(n.soon(), shop.Device, c.options))
+				n.set(manner{crowded: c.crowded}, all...)
+				r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, c.options))
 				require.True(t, r.Synced.Rush)
-				require.Nil(t, r.Account, "its balance may count receipts that the till has as waiting")
+				require.Equal(t, c.crowded, r.Account == nil, "a balance may count receipts that the till has not asked about")
 				fixture.WantCode(t, errOf(shop.Receive(third.pay(shop, 50_00))), device.PayerBarred)
 			})
 		})

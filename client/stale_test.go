@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -43,17 +42,17 @@ func TestAnOldAnswerLeavesNoHoleInTheHistory(t *testing.T) {
 		s.sell(50)
 		old := n.Latest()
 		s.sell(100)
-		require.NoError(t, s.refresh(s.history, 100))
-		require.True(t, s.history.Lacks())
+		require.NoError(t, s.refresh(100))
+		require.True(t, fixture.Must(s.Statement()).Lacks())
 
 		n.set(dead, all...)
 		n.set(manner{status: &old}, 0, 1, 2)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		_ = n.client().Fill(ctx, s.Device, s.history)
+		_, _ = n.client().Fill(ctx, s.Device)
 		n.set(manner{}, all...)
 		s.catchUp()
-		require.Equal(t, s.sales, len(s.history.Lines(device.WholeHistory)), "lines in a history that says it lacks none")
+		require.Equal(t, s.sales, len(s.lines()), "lines in a history that says it lacks none")
 	})
 }
 

@@ -178,7 +178,7 @@ func TestATillLearnsTheNamesInItsNewsAndNoOthers(t *testing.T) {
 	payer.pay(shop, 1)
 	fixture.Must(payer.Spend(device.Bill{To: 999, Amount: 1}))
 	payer.sync()
-	require.Empty(t, shop.reconnect(ReconnectOptions{MaxNews: 9}).Names)
+	require.Empty(t, shop.reconnect(ReconnectOptions{}).Names)
 	require.Equal(t, protocol.Names{payer.account(): "Member"}, shop.reconnect(ReconnectOptions{MaxNews: 9, Till: true}).Names)
 	require.Equal(t, protocol.Names{shop.account(): "Member"}, payer.reconnect(ReconnectOptions{MaxNews: 9, Till: true}).Names)
 	_, err := n.View(&protocol.Query{Kind: protocol.QueryName, Account: payer.account(), Key: protocol.PublicKeyOf(shop.Identity().Key)})

@@ -292,8 +292,19 @@ func TestABarredDeviceGivesItsExpiredGrantBackInOneSync(t *testing.T) {
 	require.Zero(t, n.Account(cheat.account()).Escrow)
 }
 
-func TestALeaversDeviceKeepsItsGrantUntilItExpiresAndThenGivesItBackInOneSync(t *testing.T) {
+func TestALeaversDeviceGivesItsGrantBackInItsNextSync(t *testing.T) {
 	n := newNetwork(t)
+	leaver := n.newMember(1000)
+	n.Order(protocol.Action{Kind: protocol.CloseAccount, Account: leaver.account()})
+	synced := leaver.sync()
+	require.Equal(t, protocol.Suspended, synced.Refusal)
+	require.Zero(t, synced.Remaining)
+	require.Zero(t, n.Account(leaver.account()).Escrow)
+}
+
+func TestUnderTheFirstRulesALeaversDeviceKeepsItsGrantUntilItExpires(t *testing.T) {
+	n := newNetwork(t)
+	n.Committee = ledgertest.Found(ledgertest.Options{Rules: 1})
 	leaver := n.newMember(1000)
 	n.Order(protocol.Action{Kind: protocol.CloseAccount, Account: leaver.account()})
 	for _, escrow := range []protocol.Amount{1000, 0} {

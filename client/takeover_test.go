@@ -8,7 +8,6 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -81,8 +80,8 @@ func TestATillThatHasNeverSyncedCannotBeTakenOver(t *testing.T) {
 			w := newBackedUp(t)
 			w.taken.Store(true)
 			key, sheet := ledgertest.NewKey(), protocol.NewRecoveryKey(1)
-			till := keptDevice{world: w, history: OpenHistory(folder.History(t.TempDir()))}
-			config := device.Config{Roster: w.live.Founding, Now: w.live.Now, History: till.history}
+			till := keptDevice{world: w}
+			config := device.Config{Roster: w.live.Founding, Now: w.live.Now}
 			till.Device = fixture.Must(device.Create(new(device.Memory), config, device.Identity{Key: key}))
 			opening := protocol.Opening{Name: "Ana", Recovery: sheet.Public(), Invited: way == "accepts"}
 			w.live.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}})

@@ -10,26 +10,11 @@ import (
 
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
-
-func TestAReceiptThatBelongsToAnotherTillStaysPending(t *testing.T) {
-	n := newNetwork(t)
-	tills, customer := n.openCounters(100_00, 2), n.newMember(100_00)
-	receipt := customer.pay(tills[0].member, 40_00)
-	require.True(t, calledGood(tills[0].show(receipt)))
-	second := tills[1].show(receipt)
-	require.False(t, calledGood(second))
-
-	if listed := fixture.Must(tills[1].Receipts())[0]; listed.Progress != device.Pending {
-		t.Errorf("it was shown as pending, and is listed as %s", listed.Progress)
-	}
-	if refunds, err := tills[1].Refunds(second.SpendID, device.WholeHistory); err == nil {
-		t.Errorf("it is pending, and the till offers to refund %s", refunds.Rest.Amount)
-	}
-}
 
 func TestAFormerMainDeviceThatHasSyncedCallsNoTypedPaymentGood(t *testing.T) {
 	n := newNetwork(t)
@@ -61,28 +46,9 @@ func TestAReceiptIsGoodAtOneDeviceThoughTheMainOneChanges(t *testing.T) {
 
 		// This is `tallyline device add --replace`, which reads the account.
 		fresh := n.addCounter(old.account(), old.Identity().Device)
-		require.NoError(t, fresh.history.KeepAccount(n.Account(old.account()), fresh.Device))
+		require.NoError(t, fresh.KeepAccount(n.Account(old.account())))
 		require.False(t, calledGood(fresh.show(receipt)), "it is called good a second time")
 	})
-}
-
-func TestAnOldReceiptThatIsShownAtAnotherTillIsNotReportedAsASecondPayment(t *testing.T) {
-	n := newNetwork(t)
-	tills, customer := n.openCounters(0, 2), n.newMember(100_00)
-	receipt := fixture.Must(customer.Pay(fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(tills[0].Device, 40_00, false)))).Bill)).Receipt
-	tills[0].show(receipt)
-	require.Len(t, tills[0].visit().Settled.Paid, 1)
-	n.Pass(3 * 24 * time.Hour)
-	tills[1].visit()
-
-	if _, err := Receive(tills[1].Device, tills[1].history, receipt, "", 0); err != nil {
-		return // refusing it would do too
-	}
-	for _, paid := range tills[1].visit().Settled.Paid {
-		if paid.Why == protocol.OK {
-			t.Errorf("the second till reports %s as %s, with no reservation, three days after the first did", paid.Amount, paid.Progress)
-		}
-	}
 }
 
 // A meeting holds each read until two have arrived.
@@ -115,42 +81,15 @@ func TestTwoSyncsAtOnceReportAReceiptAsPaidOnce(t *testing.T) {
 	require.Equal(t, 1, len(settled[0].Paid)+len(settled[1].Paid))
 }
 
-func TestAnExpiredReceiptOfAnotherTillIsNotReportedAsASecondPayment(t *testing.T) {
-	n := newNetwork(t)
-	tills, customer := n.openCounters(0, 2), n.newMember(100_00)
-	receipt := customer.pay(tills[0].member, 40_00)
-	tills[0].show(receipt)
-	require.Equal(t, protocol.OK, tills[0].visit().Settled.Paid[0].Why)
-	n.Pass(30 * 24 * time.Hour)
-	tills[1].visit()
-	require.False(t, calledGood(tills[1].show(receipt)))
-	require.Equal(t, device.WrongTill, tills[1].visit().Settled.Paid[0].Why)
-}
-
-func TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood(t *testing.T) {
-	if knownbug.Shown(t, 435, "both call it good") {
-		return
-	}
-	n := newNetwork(t)
-	old, customer := n.openCounters(100_00, 1)[0], n.newMember(100_00)
-	fresh := n.addCounter(old.account(), old.Identity().Device)
-	fresh.visit()
-	n.Pass(time.Minute)
-	customer.sync()
-	if receipt := customer.pay(old.member, 40_00); calledGood(old.show(receipt)) && calledGood(fresh.show(receipt)) {
-		t.Error("the old device has not heard that it is lost, and both call it good")
-	}
-}
-
 func TestTwoDevicesWithNoSignalDoNotBothPayOneBill(t *testing.T) {
 	if knownbug.Shown(t, 419, "was paid twice") {
 		return
 	}
 	n := newNetwork(t)
 	phones, shop := n.openCounters(1000_00, 2), n.newMember(0)
-	request, paid := fixture.Must(Invoice(shop.Device, 1_00, false)), 0
+	request, paid := fixture.Must(invoice(shop.Device, 1_00, false)), 0
 	for _, phone := range phones {
-		if errOf(phone.Pay(fixture.Must(ReadRequest(phone.Device, request)).Bill)) == nil {
+		if errOf(phone.Pay(fixture.Must(readRequest(phone.Device, request)).Bill)) == nil {
 			paid++
 		}
 	}
@@ -165,40 +104,23 @@ func TestAStrangerCannotMakeAPaidBillOwed(t *testing.T) {
 			n := newNetwork(t)
 			tills, customer, stranger := n.openCounters(0, 2), n.newMember(100_00), n.newMember(1)
 			till := tills[0]
-			bill := fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(till.Device, 40_00, false)))).Bill
-			fixture.Must(stranger.Spend(device.Bill{To: till.account(), Amount: 1, Ref: device.FirstRef(bill.Ref) + ending}))
+			bill := fixture.Must(readRequest(customer.Device, fixture.Must(invoice(till.Device, 40_00, false)))).Bill
+			fixture.Must(stranger.Spend(device.Bill{To: till.account(), Amount: 1, Ref: sales.FirstRef(bill.Ref) + ending}))
 			stranger.sync()
 			till.visit()
 			bill.Amount = part
-			got := fixture.Must(Receive(till.Device, till.history, fixture.Must(customer.Pay(bill)).Receipt, bill.Ref, 40_00)).Bill
+			got := fixture.Must(receive(till.Device, fixture.Must(customer.Pay(bill)).Receipt, bill.Ref, 40_00)).Bill
 			require.LessOrEqual(t, got.Due, 40_00-part, "the till asked for 40.00, and says that it asked for %s", got.Asked)
 			require.GreaterOrEqual(t, got.Due, 40_00-part-1)
 			customer.sync()
 			for _, c := range tills {
 				c.visit()
 				var owed protocol.Amount
-				for _, open := range fixture.Must(c.AllOpenBills()) {
+				for _, open := range openBills(c.Device) {
 					owed += open.Due
 				}
 				require.Equal(t, got.Due, owed, ending)
 			}
 		}
-	}
-}
-
-func TestABillThatFriendsShareIsAddedUpAtEveryTill(t *testing.T) {
-	n := newNetwork(t)
-	tills := n.openCounters(0, 2)
-	request := fixture.Must(Invoice(tills[0].Device, 100_00, false))
-	for _, amount := range []protocol.Amount{10_00, 60_00, 5_00} {
-		friend := n.newMember(100_00)
-		bill := fixture.Must(ReadRequest(friend.Device, request)).Bill
-		bill.Amount = amount
-		request = tills[0].show(fixture.Must(friend.Pay(bill)).Receipt).Bill.Rest
-		friend.sync()
-	}
-	for _, c := range tills {
-		c.visit()
-		require.EqualValues(t, 25_00, fixture.Must(c.AllOpenBills())[0].Due)
 	}
 }

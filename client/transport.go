@@ -25,12 +25,15 @@ type Transport interface {
 	Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error)
 	// Status asks how far the node has got.
 	Status(ctx context.Context, node protocol.Node, epoch uint32) (Status, error)
+	// Wait asks the node to say when the caller should read. It may take as long as wait.For.
+	Wait(ctx context.Context, node protocol.Node, wait Wait) (Advice, error)
 }
 
 // A Reply is what a node says to a command, encoded and not yet verified.
 type Reply struct {
 	Confirmation []byte
 	Handovers    [][]byte
+	Crowded      bool // refills are waiting at the node, so reads should
 }
 
 // A Status is what a node says of itself, encoded and not yet verified.
@@ -39,3 +42,26 @@ type Status struct {
 	Handovers   [][]byte
 	Health      string // a JSON object, which nothing proves
 }
+
+// A Wait asks a node to say when it has no refills waiting, and room for the caller's read.
+type Wait struct {
+	Query []byte        // a signed query, which proves the caller's key and is not answered
+	Calm  bool          // wait for the end of any rush, too
+	For   time.Duration // how long the caller can wait; the node replies by then, or after LongestCall
+}
+
+// Advice is what a node says to a Wait. Nothing proves it.
+type Advice struct {
+	Word     Word
+	RushFor  time.Duration // how long the rush has lasted, or 0 if there is none
+	StayAway time.Duration // with NoSeat, the least time for which to stay away
+}
+
+// A Word is how a wait has ended.
+type Word byte
+
+const (
+	NoSeat Word = iota // the node has no room for the caller to wait
+	NotYet             // the time is up
+	ReadNow
+)

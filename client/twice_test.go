@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ var syncsWithNoNews = map[string]func(counter){
 		require.True(c.n.t, c.visit().Synced.Rush)
 	},
 	"the sync after pay --fetch": func(c counter) {
-		fixture.Must(c.n.client().Refresh(c.n.soon(), c.Device, c.history, ReconnectOptions{MaxNews: -1, Till: true}))
+		fixture.Must(c.n.client().Refresh(c.n.soon(), c.Device, ReconnectOptions{MaxNews: -1, Till: true}))
 	},
 	"a sync that loses its signal before it reads": func(c counter) { c.sync() },
 }
@@ -34,12 +35,12 @@ func TestADeviceRemembersItsOwnRefundAfterASyncThatBringsNoNews(t *testing.T) {
 			shop, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
 			sale := shop.show(customer.pay(shop.member, 40_00))
 			shop.visit()
-			fixture.Must(shop.Pay(fixture.Must(shop.Refunds(sale.SpendID, device.WholeHistory)).Rest))
+			fixture.Must(shop.Pay(fixture.Must(shop.Refunds(sale.SpendID)).Rest))
 			for range 100 {
 				fixture.Must(shop.Spend(device.Bill{To: customer.account(), Amount: 1}))
 			}
 			sync(shop)
-			if again, err := shop.Refunds(sale.SpendID, device.WholeHistory); err == nil && again.Rest.Amount > 0 {
+			if again, err := shop.Refunds(sale.SpendID); err == nil && again.Rest.Amount > 0 {
 				t.Fatalf("it has refunded all 40.00, and offers to refund %s more", again.Rest.Amount)
 			}
 		})
@@ -51,7 +52,7 @@ func TestADeviceRefusesARequestThatItHasPaidAfterASyncThatBringsNoNews(t *testin
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
 			phone, shop := n.openCounters(1000_00, 1)[0], n.newMember(0)
-			bill := fixture.Must(ReadRequest(phone.Device, fixture.Must(Invoice(shop.Device, 40_00, false)))).Bill
+			bill := fixture.Must(readRequest(phone.Device, fixture.Must(invoice(shop.Device, 40_00, false)))).Bill
 			fixture.Must(phone.Pay(bill))
 			for range 100 {
 				fixture.Must(phone.Spend(device.Bill{To: shop.account(), Amount: 1}))
@@ -65,10 +66,10 @@ func TestADeviceRefusesARequestThatItHasPaidAfterASyncThatBringsNoNews(t *testin
 func TestADeviceWhoseHistoryIsLostPaysNothingThatItMayHavePaid(t *testing.T) {
 	n := newNetwork(t)
 	shop, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
-	own := fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(shop.Device, 40_00, false)))).Bill
+	own := fixture.Must(readRequest(customer.Device, fixture.Must(invoice(shop.Device, 40_00, false)))).Bill
 	sale := shop.show(fixture.Must(customer.Pay(own)).Receipt)
-	bill := fixture.Must(ReadRequest(shop.Device, fixture.Must(Invoice(customer.Device, 5_00, false)))).Bill
-	fixture.Must(shop.Pay(sale.Refunding()))
+	bill := fixture.Must(readRequest(shop.Device, fixture.Must(invoice(customer.Device, 5_00, false)))).Bill
+	fixture.Must(shop.Pay(device.Refunding(sale.Received)))
 	fixture.Must(shop.Pay(bill))
 	for range 100 {
 		fixture.Must(shop.Spend(device.Bill{To: customer.account(), Amount: 1}))
@@ -77,13 +78,13 @@ func TestADeviceWhoseHistoryIsLostPaysNothingThatItMayHavePaid(t *testing.T) {
 	shop.visit()
 	require.Len(t, fixture.Must(shop.Payments()), 100, "the log is trimmed once the history has it")
 
-	shop.lists.list("statement").records = nil
-	fixture.WantCode(t, errOf(shop.Pay(sale.Refunding())), device.HistoryLacks)
+	shop.memory.Rows = nil
+	fixture.WantCode(t, errOf(shop.Pay(device.Refunding(sale.Received))), device.NoReceipt)
 	fixture.WantCode(t, errOf(shop.Pay(bill)), device.HistoryLacks)
 	n.Pass(time.Hour)
-	fixture.Must(shop.Pay(fixture.Must(ReadRequest(shop.Device, fixture.Must(Invoice(customer.Device, 5_00, false)))).Bill))
+	fixture.Must(shop.Pay(fixture.Must(readRequest(shop.Device, fixture.Must(invoice(customer.Device, 5_00, false)))).Bill))
 	shop.visit()
-	fixture.WantCode(t, errOf(shop.Pay(sale.Refunding())), device.OverRefund)
+	fixture.WantCode(t, errOf(shop.Pay(device.Refunding(sale.Received))), device.OverRefund)
 	fixture.WantCode(t, errOf(shop.Pay(bill)), device.AlreadyPaid)
 }
 
@@ -98,7 +99,7 @@ func TestEachPaymentCanBeRefundedByOneDeviceOnly(t *testing.T) {
 		return protocol.SpendID{Device: customer.Identity().Device, Seq: fixture.Must(customer.Pay(bill)).Seq}
 	}
 	asks := func(c counter) device.Bill {
-		return fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(c.Device, 1_00, false)))).Bill
+		return fixture.Must(readRequest(customer.Device, fixture.Must(invoice(c.Device, 1_00, false)))).Bill
 	}
 	refunders := func(sale protocol.SpendID, devices ...counter) (list []protocol.DeviceID) {
 		customer.sync()
@@ -118,33 +119,18 @@ func TestEachPaymentCanBeRefundedByOneDeviceOnly(t *testing.T) {
 	require.Equal(t, only(gate), refunders(sell(asks(gate)), office, gate))
 
 	n.Pass(time.Hour)
-	fresh := n.addCounter(account, office.Identity().Device)
+	fresh := office.successor()
 	require.Empty(t, refunders(old, gate, fresh), "the lost device may have a refund that nobody has heard of")
 	n.Pass(time.Hour)
 	require.Empty(t, refunders(sell(typed), gate, fresh), "only its payer's clock says that the lost device never had it")
 	require.Equal(t, only(gate), refunders(sell(typed), gate, fresh))
 }
 
-// The old phone is never used after it is reported lost. Its refund still counts, whenever the customer hands it in.
-func TestANewPhoneDoesNotRefundWhatTheOldOneRefundedBeforeItWasLost(t *testing.T) {
-	n := newNetwork(t)
-	old, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
-	sale := old.show(customer.pay(old.member, 40_00))
-	fixture.Must(old.Pay(sale.Refunding()))
-	n.Pass(time.Hour)
-	fresh := n.addCounter(old.account(), old.Identity().Device)
-	fresh.visit()
-	n.Pass(time.Hour)
-	customer.sync()
-	fresh.visit()
-	fixture.WantCode(t, errOf(fresh.Pay(sale.Refunding())), device.NotItsRefund)
-}
-
 func TestANewPhoneRefundsWhatItTookItselfWhateverThePayersClockSays(t *testing.T) {
 	n := newNetwork(t)
 	old, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
 	n.Pass(time.Hour)
-	fresh := n.addCounter(old.account(), old.Identity().Device)
+	fresh := old.successor()
 	fresh.visit()
 	n.Pass(time.Minute)
 	config := n.config()
@@ -154,40 +140,25 @@ func TestANewPhoneRefundsWhatItTookItselfWhateverThePayersClockSays(t *testing.T
 	sale := fresh.show(customer.pay(fresh.member, 40_00))
 	require.True(t, calledGood(sale))
 	require.Len(t, fresh.visit().Settled.Paid, 1)
-	fixture.Must(fresh.Pay(sale.Refunding()))
+	fixture.Must(fresh.Pay(device.Refunding(sale.Received)))
 }
 
-// An overtaken history runs something just after its next search.
-type overtaken struct {
-	*History
-	by func()
-}
-
-func (o *overtaken) Find(since int64, keep func(*protocol.Line) bool) device.Found {
-	found, by := o.History.Find(since, keep), o.by
-	if o.by = nil; by != nil {
-		by()
-	}
-	return found
-}
-
-// A payment searches the history before it locks the log, and a sync may move entries from one to the other in between.
+// A sync moves entries from the log to the table.
 func TestASyncDuringAPaymentNeitherStopsItNorHidesAnEarlierOne(t *testing.T) {
 	for _, want := range []protocol.Code{protocol.OK, device.AlreadyPaid} {
 		n := newNetwork(t)
 		phone, shop := n.openCounters(1000_00, 1)[0], n.newMember(0)
-		history, config := &overtaken{History: phone.history}, n.config()
-		config.Recent, config.History = 100, history
-		phone.Device = fixture.Must(device.Open(phone.memory.Clone(), config))
-		bill := fixture.Must(ReadRequest(phone.Device, fixture.Must(Invoice(shop.Device, 40_00, false)))).Bill
+		bill := fixture.Must(readRequest(phone.Device, fixture.Must(invoice(shop.Device, 40_00, false)))).Bill
 		if want == device.AlreadyPaid {
 			fixture.Must(phone.Pay(bill))
 		}
 		for range 101 {
 			fixture.Must(phone.Spend(device.Bill{To: shop.account(), Amount: 1}))
 		}
-		history.by = func() { phone.visit() }
+		var syncing sync.WaitGroup
+		syncing.Go(func() { phone.visit() })
 		fixture.WantCode(t, errOf(phone.Pay(bill)), want)
+		syncing.Wait()
 	}
 }
 
@@ -202,9 +173,9 @@ func TestANewPhoneDoesNotTakeAnOldPaymentUnderALaterGrantForNew(t *testing.T) {
 		cheat.Device = fixture.Must(device.Open(cheat.memory.Clone(), config))
 		receipt := cheat.pay(old.member, 40_00)
 		sale := old.show(receipt)
-		fixture.Must(twin.Receive(fixture.Must(old.Pay(sale.Refunding())).Receipt))
+		fixture.Must(twin.Receive(fixture.Must(old.Pay(device.Refunding(sale.Received))).Receipt))
 		n.Pass(time.Hour)
-		fresh := n.addCounter(old.account(), old.Identity().Device)
+		fresh := old.successor()
 		fresh.visit()
 		n.Pass(time.Hour)
 
@@ -213,7 +184,7 @@ func TestANewPhoneDoesNotTakeAnOldPaymentUnderALaterGrantForNew(t *testing.T) {
 		r.Grant = fixture.Must(device.ParseReceipt(twin.backup().pay(twin, 1))).Grant
 		good := calledGood(fresh.show(device.FormatReceipt(r)))
 		fresh.visit()
-		refunded := errOf(fresh.Pay(sale.Refunding())) == nil
+		refunded := errOf(fresh.Pay(device.Refunding(sale.Received))) == nil
 		fresh.visit()
 		twin.settle(true)
 		if good || refunded {
@@ -226,7 +197,7 @@ func TestANewPhoneDoesNotTakeAnOldPaymentUnderALaterGrantForNew(t *testing.T) {
 // changePhones has a shop's only device replaced, an hour from now and an hour before it returns.
 func changePhones(old counter) counter {
 	old.n.Pass(time.Hour)
-	fresh := old.n.addCounter(old.account(), old.Identity().Device)
+	fresh := old.successor()
 	fresh.visit()
 	old.n.Pass(time.Hour)
 	return fresh
@@ -261,7 +232,7 @@ func TestAPaymentThatIsDatedAheadIsNotForBothAPhoneAndItsSuccessor(t *testing.T)
 			if note("old takes", calledGood(sale)); c.confirmedFirst {
 				require.Len(t, old.visit().Settled.Paid, 1)
 			}
-			note("old refunds", errOf(old.Pay(sale.Refunding())) == nil)
+			note("old refunds", errOf(old.Pay(device.Refunding(sale.Received))) == nil)
 
 			fresh := changePhones(old)
 			if !c.confirmedFirst {
@@ -277,7 +248,7 @@ func TestAPaymentThatIsDatedAheadIsNotForBothAPhoneAndItsSuccessor(t *testing.T)
 			till.visit()
 			fresh.visit()
 			require.EqualValues(t, 40_00, n.Account(old.account()).Balance)
-			note("new refunds", errOf(fresh.Pay(sale.Refunding())) == nil)
+			note("new refunds", errOf(fresh.Pay(device.Refunding(sale.Received))) == nil)
 			want := slices.DeleteFunc(slices.Clone(c.by), func(what string) bool { return what == "new takes" && !shown })
 			require.Equal(t, want, by, "%s, shown to the successor: %v", name, shown)
 		}
@@ -303,7 +274,7 @@ func TestAReceiptThatIsShownAgainUnderAnotherAnswerIsGoodAtASuccessor(t *testing
 		fixture.Must(customer.Adopt(second))
 		sale := fresh.show(fixture.Must(customer.Receipt(paid.Seq)))
 		require.True(t, calledGood(sale), "the answer was late: %v", late)
-		fixture.Must(fresh.Pay(sale.Refunding()))
+		fixture.Must(fresh.Pay(device.Refunding(sale.Received)))
 	}
 }
 
@@ -332,8 +303,8 @@ func TestANewPhoneWarnsOfAnOldPaymentThatWasShownUnderAForgedGrant(t *testing.T)
 	require.EqualValues(t, 40_00, old.visit().Account.Balance)
 
 	n.Pass(time.Hour)
-	fresh := n.addCounter(old.account(), old.Identity().Device)
-	require.NoError(t, fresh.history.KeepAccount(n.Account(old.account()), fresh.Device)) // as `device add` does
+	fresh := old.successor()
+	require.NoError(t, fresh.KeepAccount(n.Account(old.account()))) // as `device add` does
 	n.Pass(time.Hour)
 	r.Grant.Outcome.Epoch, r.Payment.Epoch, r.Grant.Outcome.Time = 1, 1, r.Payment.Entry.GrantedAt
 	r.Payment.Sign(n.Founding.Ledger, cheat.Identity().Key)
@@ -364,7 +335,7 @@ func TestARefreshWithNoOptionsTellsADeviceWhatAnotherHasPaid(t *testing.T) {
 	bill := fixture.Must(device.ParseInvoice(n.Founding.Ledger, fixture.Must(shop.Invoice(1_00))))
 	fixture.Must(phones[0].Pay(bill))
 	for _, c := range phones {
-		fixture.Must(n.client().Refresh(n.soon(), c.Device, c.history, ReconnectOptions{}))
+		fixture.Must(n.client().Refresh(n.soon(), c.Device, ReconnectOptions{}))
 	}
 	fixture.WantCode(t, errOf(phones[1].Pay(bill)), device.AlreadyPaid)
 }

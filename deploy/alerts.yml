@@ -84,6 +84,20 @@ groups:
         annotations:
           summary: The slowest 1% of syncs spend more than 3 seconds in this node.
 
+      - alert: WebCertificateOverdue
+        expr: tallyline_web_certificate_overdue == 1
+        for: 30m
+        labels: {severity: warn}
+        annotations:
+          summary: The certificate for browsers has not been renewed. The node's log says why.
+
+      - alert: WebCertificateExpiring
+        expr: tallyline_web_certificate_expiry_seconds - time() < 86400
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: The certificate for browsers is missing or has under a day left. Without it no wallet can reach this node.
+
       - alert: DiskFilling
         expr: >-
           tallyline_disk_free_bytes < 0.1 * tallyline_disk_size_bytes
@@ -98,6 +112,13 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: The node met a damaged block and is mending it from its peers. The disk may be dying.
+
+      - alert: MirrorBehind
+        expr: tallyline_mirror_lag_seconds > 60
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: The mirror at {{ $labels.mirror }} is over a minute behind, or this node cannot reach it.
 
       - alert: ReserveNearlyUsed
         expr: tallyline_reserve_free < 0.1 * tallyline_reserve_limit

@@ -266,6 +266,27 @@ tests:
             exp_annotations:
               summary: Nine-tenths of the reserve has been advanced. Once it is all gone, holds wait.
 
+  - name: a web certificate warns when it is overdue, and pages on its last day
+    interval: 1m
+    input_series:
+      - {series: tallyline_web_certificate_overdue, values: '0x10 1x100'}
+      - {series: tallyline_web_certificate_expiry_seconds, values: '90000x110'}
+    alert_rule_test:
+      - {eval_time: 35m, alertname: WebCertificateOverdue, exp_alerts: []}
+      - eval_time: 45m
+        alertname: WebCertificateOverdue
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: The certificate for browsers has not been renewed. The node's log says why.
+      - {eval_time: 80m, alertname: WebCertificateExpiring, exp_alerts: []}
+      - eval_time: 95m
+        alertname: WebCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The certificate for browsers is missing or has under a day left. Without it no wallet can reach this node.
+
   - name: a disk is filling once less than a tenth is free
     interval: 1m
     input_series:
@@ -280,3 +301,16 @@ tests:
           - exp_labels: {severity: warn, instance: b}
             exp_annotations:
               summary: The disk is nine-tenths full, or will be full in two weeks. The node stops when it is.
+
+  - name: a mirror may restart, but not stay behind
+    interval: 1m
+    input_series:
+      - {series: 'tallyline_mirror_lag_seconds{mirror="vault:7404"}', values: '1 70 1 0+60x9'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: MirrorBehind, exp_alerts: []}
+      - eval_time: 8m
+        alertname: MirrorBehind
+        exp_alerts:
+          - exp_labels: {severity: warn, mirror: "vault:7404"}
+            exp_annotations:
+              summary: The mirror at vault:7404 is over a minute behind, or this node cannot reach it.

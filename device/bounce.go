@@ -24,9 +24,12 @@ type stray struct {
 // that can be one which the device once had as confirmed, so its number does not tell it from one that bounced.
 const displaced = Pending + 1
 
+// presumed is displaced until the ledger has an entry with its number. The other copy may yet hand over the very same one.
+const presumed = displaced + 1
+
 // progress says how far one of the device's own entries has got.
 func (s *state) progress(seq uint64) Progress {
-	if progress, strayed := s.strays[seq]; progress == displaced {
+	if progress, strayed := s.strays[seq]; progress >= displaced {
 		return Refused
 	} else if strayed {
 		return progress
@@ -44,17 +47,19 @@ func (s *state) isInDoubt(seq uint64) bool {
 
 // whyRefused tells a spend that was confirmed and came back from one whose number another copy has used.
 func (s *state) whyRefused(seq uint64) protocol.Code {
-	if s.strays[seq] == displaced {
+	if s.strays[seq] >= displaced {
 		return RestoredCopy
 	}
 	return Bounced
 }
 
-// refuseSpend records that one of the device's own spends will not reach its payee. how is Refused or displaced.
+// refuseSpend records that one of the device's own spends will not reach its payee. how is Refused, displaced or presumed.
 func (s *state) refuseSpend(seq uint64, e protocol.Entry, how Progress) {
 	if s.progress(seq) != Refused {
 		s.noteStray(stray{seq, how})
 		s.notify(Notice{PaymentRefused, s.whyRefused(seq), e.Amount, e.To, protocol.SpendID{Device: s.Device, Seq: seq}})
+	} else if s.strays[seq] == presumed && how != presumed {
+		s.noteStray(stray{seq, how})
 	}
 }
 
@@ -89,9 +94,13 @@ func (d *Device) doubtSpends() {
 // stopAsCopy stops a device whose log is not the one that is confirmed up to tip.
 func (d *Device) stopAsCopy(tip uint64) error {
 	for seq, e := range d.log.all() {
-		if seq >= tip {
+		switch progress, known := d.strays[seq]; {
+		case progress == Confirmed:
+		case seq > tip:
+			d.refuseSpend(seq, e, presumed)
+		case seq == tip && seq <= d.Confirmed+1: // the logs agree before it, so this is the entry that differs
 			d.refuseSpend(seq, e, displaced)
-		} else if _, known := d.strays[seq]; seq > d.Confirmed && !known {
+		case seq > d.Confirmed && !known:
 			d.noteStray(stray{seq, Saved})
 		}
 	}
@@ -105,7 +114,7 @@ func (d *Device) Unsure() ([]Payment, error) {
 			return nil, nil
 		}
 		for seq, e := range d.log.all() {
-			if progress, strayed := d.strays[seq]; strayed && progress == Saved {
+			if progress, strayed := d.strays[seq]; strayed && (progress == Saved || progress == presumed) {
 				list = append(list, Payment{Seq: seq, Entry: e})
 			}
 		}
@@ -146,7 +155,7 @@ func (s *state) putStray(y stray) {
 
 func (s *state) readStray(c *codec.Codec) {
 	var y stray
-	if c.Struct(&y); y.Progress > Refused && y.Progress != displaced {
+	if c.Struct(&y); y.Progress == Pending || y.Progress > presumed {
 		c.Fail(errGarbled)
 	}
 	s.putStray(y)

@@ -75,8 +75,10 @@ func TestARestoredCopyAsksWhichOfItsPaymentsItsOriginalHandedOver(t *testing.T) 
 	restored.pay(shop, 4)
 	payer.pay(shop, 5)
 	fixture.WantCode(t, errOf(restored.Adopt(payer.ask())), RestoredCopy)
-	require.Len(t, fixture.Must(restored.Unsure()), 1)
-	require.NoError(t, restored.Resolve(restored.Roster().Epoch(), []protocol.SpendView{{SpendID: protocol.SpendID{Seq: 2}, Confirmed: true, Line: new(protocol.Line)}}))
+	require.Len(t, fixture.Must(restored.Unsure()), 3)
+	require.NoError(t, restored.Resolve(restored.Roster().Epoch(), []protocol.SpendView{
+		{SpendID: protocol.SpendID{Seq: 2}, Confirmed: true, Line: new(protocol.Line)}, {SpendID: protocol.SpendID{Seq: 3}, Confirmed: true},
+	}))
 	require.NoError(t, restored.compact())
 	restored.restart()
 	var got []any

@@ -42,7 +42,7 @@ func TestReceiptsUnderEverySecretSettle(t *testing.T) {
 		shop.expectReceive(payer.pay(shop, 10).Receipt, protocol.OK)
 	}
 	for _, receipt := range fixture.Must(shop.Unsettled()) {
-		fixture.WantCode(t, c.Confirm(receipt.handIn).Result.Code.Err(), protocol.OK)
+		fixture.WantCode(t, c.Confirm(fixture.Must(shop.HandIn(receipt))).Result.Code.Err(), protocol.OK)
 	}
 	shop.expectBalance(30)
 }

@@ -1,5 +1,5 @@
-// Package device is one member's device: its log, its grant and the receipts
-// that it has been given, with no network.
+// Package device is one member's device: its key, its log, its grant and its clock, with no network.
+// It keeps all else that it knows of payments in a table: see package sales.
 //
 // Two rules keep a device honest. Every operation runs under the storage's
 // lock, on state that is up to date with the storage, so that two processes
@@ -10,10 +10,10 @@ package device
 import (
 	"cmp"
 	"crypto/ed25519"
-	"errors"
 	"sync"
 	"time"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -30,16 +30,18 @@ type Config struct {
 	// may stop during sleep. So it tells the least time that has passed, and not the most.
 	Awake func() time.Duration
 	// Recent is how many entries to keep after they are confirmed: for Payments, to find out whether they
-	// bounced, and to hand over again after a rollback. 0 means DefaultRecent.
+	// bounced, and to hand over again after a rollback. 0 means DefaultRecent, and less means none.
 	Recent int
-	// History is what the device has heard of its account. It is required, since it is what keeps
-	// the device from paying a bill twice, and from calling good a receipt of another till.
-	History History
-	// Light lets a device go without a History, and makes a Recent of 0 mean none. It saves memory and work where one process
-	// runs many devices; that gain was not measured. It is off since with no History a device may pay a bill or a refund twice and
+	// Window is how many payments to keep in the table, besides the last grant lifetime's if those are more. 0 means DefaultWindow, and less means none.
+	Window int
+	// Light lets a device go without its account's statement, and makes a Recent or a Window of 0 mean none. It saves memory and work where one process
+	// runs many devices; that gain was not measured. It is off since with no statement a device may pay a bill or a refund twice and
 	// call another till's receipt good, and with no recent entries it never hears of a bounce. Set it only in a simulation
 	// or a test, and never for a member's money (journal/bugs/742-a-zero-config-turned-checks-off.md).
 	Light bool
+	// DropLines has a device fetch its statement as usual, but keep none of the lines, which saves about 150 bytes for each. It is off
+	// for the same reasons as Light. Set it only in a simulation of very many devices (journal/table-of-sales.md).
+	DropLines bool
 	// Recall makes a receipt that KeepUnseen stood in for.
 	Recall func(protocol.SpendID) (*protocol.Receipt, error)
 }
@@ -47,7 +49,8 @@ type Config struct {
 // DefaultRecent is what a Config.Recent of 0 means.
 const DefaultRecent = 100
 
-var errNoHistory = errors.New("device.Config has no History, without which a bill could be paid twice; give it one from client.OpenHistory")
+// DefaultWindow is what a Config.Window of 0 means. It is all the history of most accounts, in about 10 MB.
+const DefaultWindow = 50_000
 
 // An Identity says who a device is. Account and Device are 0 until it is enrolled.
 type Identity struct {
@@ -59,7 +62,7 @@ type Identity struct {
 // A Device pays from an account. It is safe for concurrent use.
 type Device struct {
 	config  Config
-	storage Storage
+	storage Home
 
 	mu         sync.Mutex
 	unreadable error // why the storage's records could not be loaded
@@ -68,11 +71,8 @@ type Device struct {
 }
 
 // Create makes a new device in an empty storage.
-func Create(storage Storage, config Config, id Identity) (*Device, error) {
-	d, err := newDevice(storage, config)
-	if err != nil {
-		return nil, err
-	}
+func Create(storage Home, config Config, id Identity) (*Device, error) {
+	d := newDevice(storage, config)
 	records, _, err := storage.Lock()
 	if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ func Create(storage Storage, config Config, id Identity) (*Device, error) {
 	start := position{Head: protocol.HashOf(append([]byte("tallyline/1/first-head"), id.Key...))}
 	d.log = log{base: start, end: start}
 	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device, Want: Automatic}
-	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), d.stamp()
+	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), stampOf(d.storage)
 	if err := d.compact(); err != nil {
 		return nil, err
 	}
@@ -93,23 +93,17 @@ func Create(storage Storage, config Config, id Identity) (*Device, error) {
 }
 
 // Open opens the device that storage holds.
-func Open(storage Storage, config Config) (*Device, error) {
-	d, err := newDevice(storage, config)
-	if err != nil {
-		return nil, err
-	}
-	if err := d.do(func() error { return nil }); err != nil {
+func Open(storage Home, config Config) (*Device, error) {
+	d := newDevice(storage, config)
+	if err := d.do(d.dropOldLists); err != nil {
 		return nil, err
 	}
 	return d, nil
 }
 
-func newDevice(storage Storage, config Config) (*Device, error) {
+func newDevice(storage Home, config Config) *Device {
 	if !config.Light {
-		if config.History == nil {
-			return nil, errNoHistory
-		}
-		config.Recent = cmp.Or(config.Recent, DefaultRecent)
+		config.Recent, config.Window = max(0, cmp.Or(config.Recent, DefaultRecent)), max(0, cmp.Or(config.Window, DefaultWindow))
 	}
 	if config.Awake != nil {
 		config.Uptime = uptimeFrom(config.Awake)
@@ -121,7 +115,7 @@ func newDevice(storage Storage, config Config) (*Device, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	return &Device{config: config, storage: storage, state: state{roster: config.Roster}}, nil
+	return &Device{config: config, storage: storage, state: state{roster: config.Roster}}
 }
 
 // do runs one operation, and saves what it changed whether or not it fails: a
@@ -141,10 +135,19 @@ func (d *Device) do(operation func() error) error {
 	if d.unreadable != nil {
 		return d.unreadable
 	}
+	if d.rewrite { // The last operation had no room to upgrade the device, and this one must not seem to fail and be saved later.
+		if err := d.upgrade(); err != nil {
+			return err
+		}
+	}
 	d.tick(protocol.TimeOf(d.config.Now()), d.config.Uptime())
 	refusal := operation()
 	if err := d.save(); err != nil {
 		return err
+	}
+	if refusal == nil {
+		d.moveNames()
+		d.noteVersion()
 	}
 	return refusal
 }
@@ -155,13 +158,13 @@ func (d *Device) reload(records [][]byte) {
 		return
 	}
 	d.state = s
-	if stamp := d.stamp(); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
+	if stamp := stampOf(d.storage); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
 		_ = d.stop(copied)
 	}
 }
 
-func (d *Device) stamp() int64 {
-	if s, ok := d.storage.(Stamped); ok {
+func stampOf(storage Storage) int64 {
+	if s, ok := storage.(Stamped); ok {
 		return s.Stamp()
 	}
 	return 0
@@ -215,7 +218,7 @@ func (d *Device) Enrolled(account protocol.AccountID, id protocol.DeviceID, orig
 			return protocol.Errorf(protocol.AlreadyEnrolled, "this is already device %d of account %s", d.Device, d.Account)
 		}
 		if d.Device == 0 {
-			d.Stamp = d.stamp() // moving it was harmless until now, since it had signed nothing
+			d.Stamp = stampOf(d.storage) // moving it was harmless until now, since it had signed nothing
 			d.Origin = origin
 		}
 		d.Account, d.Device = account, id
@@ -280,14 +283,17 @@ type Status struct {
 
 // Status returns where the device stands.
 func (d *Device) Status() (Status, error) {
-	return get(d, func() (Status, error) { return d.status(), nil })
+	return get(d, func() (s Status, err error) {
+		err = d.consult(func(t *sales.Table) { s = d.status(t.Waiting) })
+		return s, err
+	})
 }
 
-func (d *Device) status() Status {
+func (d *Device) status(waiting int) Status {
 	s := Status{
 		Account: d.Account, Device: d.Device, Saved: d.log.end.Seq, Confirmed: d.Confirmed,
 		Remaining: d.remaining(), Expired: d.expired(), Want: d.Want, Online: d.Habits.Online,
-		Waiting: d.inbox.waiting, Stopped: protocol.CodeOf(d.Life.err()), Dropped: d.Life&dropped != 0, Outdated: d.roster.Outdated(),
+		Waiting: waiting, Stopped: protocol.CodeOf(d.Life.err()), Dropped: d.Life&dropped != 0, Outdated: d.roster.Outdated(),
 	}
 	if d.Grant.Request != 0 {
 		s.Expires = d.Clock.Wall.Add(d.timeLeft()).Std()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -172,7 +173,7 @@ func TestAnInvoiceAsksForAnAmountInRangeOrLeavesItToThePayer(t *testing.T) {
 	}
 	require.NoError(t, shop.SetWant(protocol.MaxAmount))
 	for _, ref := range []string{"till", "till-7", "bill-7-x", "till-9999999999-x"} {
-		require.Zero(t, tillOf(ref), ref)
+		require.Zero(t, sales.TillOf(ref), ref)
 	}
 }
 

@@ -114,13 +114,14 @@ func TestARefusedReceiptIsKeptForGoodWithItsEvidence(t *testing.T) {
 	c, payer, shop := newPair(t)
 	receipt := payer.pay(shop, 30).Receipt
 	r := fixture.Must(shop.Receive(receipt))
+	question := fixture.Must(shop.Unsettled())[0]
 	r.Progress, r.Why = Refused, protocol.Forked
-	fixture.WantCode(t, errOf(shop.Settle(shop.Roster().Epoch(), protocol.TimeOf(c.Now()), []Received{r})), protocol.OK)
+	shop.settle(r.Progress, r)
 	c.Pass(10 * lifetime)
 	shop.sync()
 	fixture.WantCode(t, shop.compact(), protocol.OK)
 	shop.restart()
-	if list := fixture.Must(shop.Receipts()); !slices.Equal(list, []Received{r}) || len(shop.inbox.byID[r.key()].handIn) == 0 {
+	if list := fixture.Must(shop.Receipts()); !slices.Equal(list, []Received{r}) || len(fixture.Must(shop.HandIn(question))) == 0 {
 		t.Fatalf("it keeps %+v", list)
 	}
 	shop.expectReceive(receipt, protocol.Forked)

@@ -2,7 +2,6 @@ package device
 
 import (
 	"crypto/ed25519"
-	"math"
 	"testing"
 	"time"
 
@@ -26,7 +25,7 @@ type phone struct {
 	offset    time.Duration
 	boot      uint64 // unless it is 0, the phone has an uptime
 	recent    int
-	history   []protocol.Line
+	window    int
 }
 
 // newAccount opens an account, and returns its devices, which have not synced.
@@ -59,26 +58,13 @@ func newPair(t testing.TB) (c *ledgertest.Committee, payer, shop *phone) {
 
 func (p *phone) config() Config {
 	return Config{
-		Roster: p.committee.Founding, Recent: p.recent, Light: true,
+		Roster: p.committee.Founding, Recent: p.recent, Window: p.window, Light: true,
 		Uptime: func() Uptime {
 			return Uptime{p.boot, protocol.Period(min(p.boot, 1)) * protocol.Period(p.committee.Now().UnixMilli())}
 		},
-		Now: func() time.Time { return p.committee.Now().Add(p.offset) }, History: p,
+		Now: func() time.Time { return p.committee.Now().Add(p.offset) },
 	}
 }
-
-// Find and Role make a phone its own History.
-func (p *phone) Find(_ int64, keep func(*protocol.Line) bool) Found {
-	found := Found{Recorded: math.MaxUint64, Epoch: p.committee.Roster().Epoch()}
-	for _, line := range p.history {
-		if keep(&line) {
-			found.Lines = append(found.Lines, line)
-		}
-	}
-	return found
-}
-
-func (p *phone) Role() Role { return Role{Takes: Turn{Begun: true}, Refunds: Turn{Begun: true}} }
 
 // restart forgets all that the device has not written.
 func (p *phone) restart() {

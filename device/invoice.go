@@ -6,11 +6,11 @@ import (
 	"encoding/base32"
 	"encoding/binary"
 	"fmt"
-	"math/big"
 	"net/url"
 	"strconv"
 	"strings"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -31,47 +31,29 @@ const minute = 60_000
 // devices, which cannot know what this one has seen, will not call the receipt good.
 func (d *Device) Invoice(amount protocol.Amount) (string, error) {
 	return get(d, func() (string, error) {
+		d.openStall()
 		return d.singleInvoice(d.newRef(), amount, 0)
 	})
 }
 
-// A reference's word starts with a number of nine digits in base 62: a date, and then 30 random bits. The date is a certified
-// time from before the request was made, so whatever any clock says, no payment towards the bill was confirmed earlier.
-const (
-	refDigits, refBase = 9, 62
-	refRandomBits      = 30
-	refDateUnit        = 10 * 60    // seconds
-	latestRefDate      = 12_000_000 // in those units; it is in 2198, and fits the digits
-)
-
 func (d *Device) newRef() string {
 	var random [4]byte
 	rand.Read(random[:])
-	date := min(d.Heard.Time.Std().Unix()/refDateUnit, latestRefDate)
-	digits := big.NewInt(date<<refRandomBits | int64(binary.BigEndian.Uint32(random[:])>>(32-refRandomBits))).Text(refBase)
-	return fmt.Sprintf("till-%d-%s%s%s", d.Device, strings.Repeat("0", refDigits-len(digits)), digits, d.tillTag())
-}
-
-// billedSince returns how far back, in Unix seconds, the history may have a payment towards a reference's bill, or a refund of one.
-func billedSince(ref string) int64 {
-	ref = FirstRef(ref)
-	if word := ref[strings.LastIndex(ref, "-")+1:]; tillOf(ref) != 0 && len(word) == refDigits+tagLength {
-		if n, ok := new(big.Int).SetString(word[:refDigits], refBase); ok {
-			return n.Int64() >> refRandomBits * refDateUnit
-		}
-	}
-	return WholeHistory
+	return sales.NewRef(d.Device, d.Heard.Time, binary.BigEndian.Uint32(random[:]), tillTag(d.Key[:]))
 }
 
 func (d *Device) singleInvoice(ref string, due protocol.Amount, round int) (string, error) {
 	uri, err := d.invoice(due)
-	ref, _ = withDue(ref, due, round)
+	ref, _ = sales.WithDue(ref, due, round)
 	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(ref), d.roster.Epoch()+1, d.ledgerTime()/minute), err
 }
 
 // StandingInvoice asks for any number of payments, as a printed fare does. It has no reference.
 func (d *Device) StandingInvoice(amount protocol.Amount) (string, error) {
-	return get(d, func() (string, error) { return d.invoice(amount) })
+	return get(d, func() (string, error) {
+		d.openStall()
+		return d.invoice(amount)
+	})
 }
 
 func (d *Device) invoice(amount protocol.Amount) (string, error) {
@@ -88,66 +70,23 @@ func (d *Device) invoice(amount protocol.Amount) (string, error) {
 	if amount > 0 {
 		uri += "&amount=" + currency + amount.String()
 	}
-	return uri + d.stallOptions(), nil
+	return uri + d.ownStall().options(), nil
 }
 
-// tillTag ends this device's references. Nobody knows it before the device has
+// tillTag ends the references of the device with a key. Nobody knows it before the device has
 // made an invoice, so a spend that has it was made after the account was opened.
 // A guess must be tried on the payee in person, so 15 bits are enough.
-func (d *Device) tillTag() string {
-	secret := protocol.HashOf(append([]byte("tallyline/1/till"), d.Key[:]...))
-	return base32.StdEncoding.EncodeToString(secret[:])[:tagLength]
+func tillTag(key []byte) string {
+	secret := protocol.HashOf(append([]byte("tallyline/1/till"), key...))
+	return base32.StdEncoding.EncodeToString(secret[:])[:sales.TagLength]
 }
-
-const tagLength = 3
 
 // asked reports whether a reference comes from one of this device's invoices.
 func (d *Device) asked(ref string) bool {
-	return tillOf(ref) == d.Device && strings.HasSuffix(FirstRef(ref), d.tillTag())
+	return sales.TillOf(ref) == d.Device && strings.HasSuffix(sales.FirstRef(ref), tillTag(d.Key[:]))
 }
 
 func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }
-
-// NamesTill reports whether a spend's reference answers a single invoice, whose receipt only one device calls good.
-func NamesTill(ref string) bool { return tillOf(ref) != 0 }
-
-// IsTillOf reports whether this is that device.
-func (d *Device) IsTillOf(ref string) bool {
-	return NamesTill(ref) && tillOf(ref) == d.Identity().Device
-}
-
-// tillOf returns the device whose single invoice a spend's reference answers, or 0. A standing request's note can look like one.
-func tillOf(ref string) protocol.DeviceID {
-	if strings.HasPrefix(ref, "till-") && strings.Count(ref, "-") == 2 {
-		if _, printer := SplitTill(ref); printer != 0 {
-			return 0
-		}
-		if id, err := strconv.ParseUint(strings.Split(ref, "-")[1], 10, 32); err == nil {
-			return protocol.DeviceID(id)
-		}
-	}
-	return 0
-}
-
-// TillPrefix comes before a till's number in the reference of a payment that answers a standing request.
-const TillPrefix = "@till"
-
-// SplitTill takes such a reference apart. The till is 0 if it names none.
-func SplitTill(ref string) (note string, till protocol.DeviceID) {
-	if at := strings.LastIndex(" "+ref, " "+TillPrefix); at >= 0 {
-		if number, err := strconv.ParseUint(ref[at+len(TillPrefix):], 10, 32); err == nil && number != 0 {
-			return strings.TrimSpace(ref[:at]), protocol.DeviceID(number)
-		}
-	}
-	return ref, 0
-}
-
-// namedIn returns the device that made the request which a payment answers, or the payment which it refunds, or else 0.
-// No other takes its place when it is gone, since none knows what it has taken.
-func namedIn(payment *protocol.Entry) protocol.DeviceID {
-	_, printer := SplitTill(payment.Ref)
-	return cmp.Or(tillOf(payment.Ref), printer, payment.Refund.Device)
-}
 
 // ParseInvoice reads an invoice that is meant for a ledger. The bill's Amount
 // is 0 if the invoice leaves it to the payer.

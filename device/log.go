@@ -3,6 +3,7 @@ package device
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -26,13 +27,24 @@ func (p position) after(e *protocol.Entry) position {
 type log struct {
 	base, end position
 	data      []byte
+	marks     []mark // so that finding an entry takes no longer in a long log
 }
+
+// A mark is kept for every markEvery entries.
+type mark struct {
+	position
+	offset int // in data, of the next entry
+}
+
+const markEvery = 32
 
 // add appends e, and returns its encoding.
 func (l *log) add(e *protocol.Entry) []byte {
 	n := len(l.data)
 	l.data = protocol.AppendEntry(l.data, e, l.end.Time)
-	l.end = l.end.after(e)
+	if l.end = l.end.after(e); l.end.Seq%markEvery == 0 {
+		l.marks = append(l.marks, mark{l.end, len(l.data)})
+	}
 	return l.data[n:]
 }
 
@@ -59,13 +71,16 @@ func readEntry(b []byte, e *protocol.Entry) []byte {
 }
 
 // from returns the part of the log after entry seq, which is from base to end.
-// It shares the log's bytes.
+// It shares the log's bytes, and has no marks.
 func (l *log) from(seq uint64) log {
 	if seq == l.end.Seq {
 		return log{base: l.end, end: l.end}
 	}
-	rest := *l
-	for e := (protocol.Entry{Time: l.base.Time}); rest.base.Seq < seq; {
+	rest := log{base: l.base, end: l.end, data: l.data}
+	if passed := int(seq/markEvery) - int(l.base.Seq/markEvery); passed > 0 {
+		rest.base, rest.data = l.marks[passed-1].position, l.data[l.marks[passed-1].offset:]
+	}
+	for e := (protocol.Entry{Time: rest.base.Time}); rest.base.Seq < seq; {
 		rest.data = readEntry(rest.data, &e)
 		rest.base = rest.base.after(&e)
 	}
@@ -78,7 +93,13 @@ func (l *log) at(seq uint64) position { return l.from(seq).base }
 // dropThrough forgets the entries up to seq, and frees their memory.
 func (l *log) dropThrough(seq uint64) {
 	if seq > l.base.Seq {
-		*l = l.from(seq)
+		rest := l.from(seq)
+		for _, m := range l.marks {
+			if m.Seq > seq {
+				rest.marks = append(rest.marks, mark{m.position, m.offset - (len(l.data) - len(rest.data))})
+			}
+		}
+		*l = rest
 		l.data = bytes.Clone(l.data)
 	}
 }
@@ -87,12 +108,27 @@ func (l *log) dropThrough(seq uint64) {
 func (l *log) segment(device protocol.DeviceID, after, last uint64) protocol.Segment {
 	rest := l.from(after)
 	s := protocol.Segment{Device: device, First: after + 1, Prev: rest.base.Head, Count: int(last - after)}
-	var previous int64
-	for seq, e := range rest.all() {
-		if seq > last {
-			break
-		}
-		s.Data, previous = protocol.AppendEntry(s.Data, &e, previous), e.Time
+	if s.Count > 0 { // only its first entry is encoded otherwise than in the log
+		first := protocol.Entry{Time: rest.base.Time}
+		others := readEntry(rest.data[:len(rest.data)-len(l.from(last).data)], &first)
+		s.Data = append(protocol.AppendEntry(nil, &first, 0), others...)
 	}
 	return s
+}
+
+// search yields the entries after a number. It passes over those between two marks if their bytes lack a text.
+func (l *log) search(after uint64, text []byte) iter.Seq2[uint64, protocol.Entry] {
+	return func(yield func(uint64, protocol.Entry) bool) {
+		start := mark{position: l.base}
+		for _, end := range append(slices.Clip(l.marks), mark{l.end, len(l.data)}) {
+			if run := (log{base: start.position, data: l.data[start.offset:end.offset]}); end.Seq > after && bytes.Contains(run.data, text) {
+				for seq, e := range run.all() {
+					if seq > after && !yield(seq, e) {
+						return
+					}
+				}
+			}
+			start = end
+		}
+	}
 }

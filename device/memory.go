@@ -2,13 +2,13 @@ package device
 
 import (
 	"bytes"
-	"maps"
 	"sync"
 
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
-// Memory is a Storage for simulated devices. Its zero value is empty and ready.
+// Memory is a Home for simulated devices. Its zero value is empty and ready.
 //
 // Every write is durable at once, so a crash loses only what the Device had
 // not written: to simulate one, drop the Device and Open a Clone. A Clone kept
@@ -17,7 +17,8 @@ type Memory struct {
 	mu     sync.Mutex
 	list   []byte // records, each after its length: a slice of slices would triple the size
 	loaded bool
-	shelf  map[string]*Memory
+
+	Rows ordered.Store // made when it is first needed
 }
 
 // Lock implements Storage.
@@ -48,28 +49,42 @@ func (m *Memory) Replace(record []byte) error {
 // Unlock implements Storage.
 func (m *Memory) Unlock() { m.mu.Unlock() }
 
-// Shelf implements Shelved.
-func (m *Memory) Shelf(name string) Storage {
-	if m.shelf == nil {
-		m.shelf = map[string]*Memory{}
+// Store implements Home.
+func (m *Memory) Store() ordered.Store {
+	if m.Rows == nil {
+		m.Rows = ordered.Memory()
 	}
-	if m.shelf[name] == nil {
-		m.shelf[name] = new(Memory)
-	}
-	m.shelf[name].loaded = false
-	return m.shelf[name]
+	return m.Rows
 }
 
 // Clone returns an independent copy of what has been written so far.
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	clone := &Memory{list: bytes.Clone(m.list), shelf: maps.Clone(m.shelf)}
-	for name, list := range m.shelf {
-		clone.shelf[name] = list.Clone()
-	}
+	clone := &Memory{list: bytes.Clone(m.list)}
+	_ = m.Store().View(func(r ordered.Reader) error {
+		return clone.Store().Update(func(w ordered.Writer) error {
+			for key, value := range r.Ascend(nil, nil) {
+				w.Put(key, value)
+			}
+			return nil
+		})
+	})
 	return clone
 }
 
-// Bytes returns a copy of what has been written so far to its own list, to compare or measure.
-func (m *Memory) Bytes() []byte { return m.Clone().list }
+// Bytes returns a copy of what has been written so far to its list, to compare or measure.
+func (m *Memory) Bytes() []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return bytes.Clone(m.list)
+}
+
+// Restart is a cheaper Clone, for when the original is used no more.
+func (m *Memory) Restart() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	next := &Memory{list: bytes.Clone(m.list), Rows: m.Rows}
+	m.Rows = nil
+	return next
+}

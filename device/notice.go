@@ -3,11 +3,12 @@ package device
 import (
 	"slices"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A Notice is bad news. The device saves it in the same record as its cause, and keeps it until a person has seen it.
+// A Notice is bad news. The device saves it together with its cause, and keeps it until a person has seen it.
 type Notice struct {
 	Kind   NoticeKind         `json:"kind"`
 	Why    protocol.Code      `json:"why,omitzero"` // a refusal's code, or the name of a protocol.Reason
@@ -24,35 +25,39 @@ const (
 	PaymentRefused NoticeKind = "not_paid"  // one of the device's own payments will not reach its payee
 	ReceiptRefused NoticeKind = "refused"   // a receipt that it kept will not be paid
 	DeviceStopped  NoticeKind = "stopped"   // it pays no more
-	// ListUnreadable says that a list beside the record could not be read, so that too little may be shown as owed on an old bill, or
-	// a note be missing. It is not saved, since its cause lasts: each program that meets the list says so once.
+	// ListUnreadable says that the table of sales is damaged or has lost rows, so that receipts, bills and
+	// notes may be missing. It is not saved: each program that meets this says so once.
 	ListUnreadable NoticeKind = "unreadable"
 )
 
-// How far a program has got in telling of a list that it cannot read.
+// How far a program has got in telling of a table that it cannot read.
 const (
 	unnoticed = iota
 	noticed
 	dismissed
 )
 
-// NoteUnreadable gives the notice ListUnreadable, for a list that the caller keeps.
-func (d *Device) NoteUnreadable() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.damage = max(d.damage, noticed)
-}
-
-// Notices lists the bad news that nobody has seen yet, oldest first.
+// Notices lists the bad news that nobody has seen yet.
 func (d *Device) Notices() ([]Notice, error) {
 	return get(d, func() ([]Notice, error) {
-		list := slices.Clone(d.notices)
-		if d.damage == noticed {
+		var refused []Received
+		err := d.consult(func(t *sales.Table) { refused = t.Refusals() })
+		var list []Notice
+		own := slices.DeleteFunc(slices.Clone(d.notices), func(n Notice) bool { // a loss has put that refusal in doubt
+			return n.Kind == PaymentRefused && d.isInDoubt(n.Spend.Seq)
+		})
+		for _, r := range refused {
+			list = append(list, Notice{ReceiptRefused, r.Why, r.Amount, r.Payer(), r.SpendID})
+		}
+		if list = append(list, own...); d.damage == noticed {
 			list = append(list, Notice{Kind: ListUnreadable})
 		}
-		return list, nil
+		return list, err
 	})
 }
+
+// Problem words a notice of the kind ReceiptRefused.
+func (n Notice) Problem() error { return sales.NotPaid(n.Why, n.Amount, n.Other, n.Spend) }
 
 // Seen forgets notices that a person has been shown. Any that have come or grown since are kept.
 func (d *Device) Seen(notices []Notice) error {
@@ -65,7 +70,17 @@ func (d *Device) Seen(notices []Notice) error {
 				d.notify(n)
 			}
 		}
-		return nil
+		if !slices.ContainsFunc(notices, func(n Notice) bool { return n.Kind == ReceiptRefused }) {
+			return nil
+		}
+		return d.edit(func(t *sales.Table) error {
+			for _, n := range notices {
+				if n.Kind == ReceiptRefused {
+					t.Notice(n.Spend, n.Other)
+				}
+			}
+			return nil
+		})
 	})
 }
 

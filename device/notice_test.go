@@ -21,7 +21,7 @@ func TestBadNewsIsKeptUntilItIsSeen(t *testing.T) {
 	payer.restart()
 	received := fixture.Must(shop.Receive(payer.pay(shop, 5).Receipt))
 	received.Progress, received.Why = Refused, protocol.Forked
-	require.NoError(t, errOf(shop.Settle(shop.Roster().Epoch(), 1, []Received{received})))
+	shop.settle(received.Progress, received)
 	require.Equal(t, []Notice{{ReceiptRefused, protocol.Forked, 5, payer.Account, received.SpendID}}, shop.news())
 
 	fixture.Must(payer.Pay(Bill{To: 99, Amount: 7}))

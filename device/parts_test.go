@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -38,31 +39,33 @@ func (p *phone) payPart(invoice string, amount protocol.Amount) (Paid, error) {
 }
 
 // take has a part paid and shown, and returns what the shop then has.
-func (s sale) take(from *phone, invoice string, amount protocol.Amount) Collected {
+func (s sale) take(from *phone, invoice string, amount protocol.Amount) sales.Collected {
 	s.shop.expectReceive(fixture.Must(from.payPart(invoice, amount)).Receipt, protocol.OK)
 	s.shop.restart()
 	return fixture.Must(s.shop.Collect(s.shop.read(s.whole).Ref, 1000))
 }
 
 // statement gives a device its account's history.
-func (p *phone) statement() []protocol.Line {
-	q := protocol.Query{Kind: protocol.QueryStatement, Height: p.committee.Height(), Account: p.Account, Key: protocol.PublicKeyOf(p.Key[:])}
-	p.history = fixture.Must(p.committee.View(&q)).Statement.Entries
+func (p *phone) statement() *phone {
+	q := protocol.Query{Kind: protocol.QueryStatement, Newest: true, Height: p.committee.Height(), Account: p.Account, Key: protocol.PublicKeyOf(p.Key[:])}
+	page := sales.Page{Stamp: p.Roster().Stamp(q.Height), Lines: fixture.Must(p.committee.View(&q)).Statement.Entries}
+	require.NoError(p.t, p.Keep(nil, func(t *sales.Table) { t.KeepNews(sales.News{Page: page, Limit: protocol.MaxPage}) }))
 	p.restart()
-	return p.history
+	return p
 }
 
 func TestPartsAddUpAndNoDevicePaysMoreThanItKnowsToBeLeft(t *testing.T) {
 	s := newSale(t)
 	s.take(s.phone, fixture.Must(s.shop.Invoice(7)), 7)
 	got := s.take(s.phone, s.whole, 600)
-	require.Equal(t, Tally{Asked: 1000, Paid: 600, Parts: 1, Due: 400}, got.Tally)
+	require.Equal(t, sales.Tally{Asked: 1000, Paid: 600, Parts: 1, Due: 400}, got.Tally)
 	fixture.WantCode(t, errOf(s.phone.payPart(s.whole, 401)), AlreadyPaid)
 	got = s.take(s.tablet, got.Rest, 100)
 	require.EqualValues(t, 300, s.phone.read(got.Rest).Amount)
 	fixture.WantCode(t, errOf(s.phone.payPart(got.Rest, 301)), AlreadyPaid)
 	last := got.Rest
-	require.Equal(t, Collected{Tally: Tally{Asked: 1000, Paid: 1000, Parts: 3}, Ref: got.Ref}, s.take(s.phone, last, 300))
+	end := s.take(s.phone, last, 300)
+	require.Equal(t, []any{sales.Tally{Asked: 1000, Paid: 1000, Parts: 3}, got.Ref, ""}, []any{end.Tally, end.Ref, end.Rest})
 	for _, request := range []string{last, s.whole} {
 		fixture.WantCode(t, errOf(s.phone.payPart(request, 1)), AlreadyPaid)
 	}
@@ -70,17 +73,17 @@ func TestPartsAddUpAndNoDevicePaysMoreThanItKnowsToBeLeft(t *testing.T) {
 
 func TestARequestHasADefaultAmountOnlyIfItCountsEveryPartThatThePayerKnowsOf(t *testing.T) {
 	s := newSale(t)
-	unpaid := func(p *phone, invoice string) Unpaid { return fixture.Must(p.Unpaid(p.read(invoice))) }
-	require.Equal(t, Unpaid{Most: protocol.MaxAmount}, unpaid(s.phone, s.whole))
+	unpaid := func(p *phone, invoice string) sales.Unpaid { return fixture.Must(p.Unpaid(p.read(invoice))) }
+	require.Equal(t, sales.Unpaid{Most: protocol.MaxAmount}, unpaid(s.phone, s.whole))
 	require.EqualValues(t, 950, fixture.Must(s.tablet.payPart(s.whole, 50)).Owed) // and the receipt is not shown
 	rest := s.take(s.phone, s.whole, 100).Rest
-	require.Equal(t, Unpaid{100, 900, false}, unpaid(s.phone, rest))
-	require.Equal(t, Unpaid{100, 900, true}, unpaid(s.phone, s.whole))
-	require.Equal(t, Unpaid{50, 900, true}, unpaid(s.tablet, rest))
+	require.Equal(t, sales.Unpaid{Earlier: 100, Most: 900, Unsure: false}, unpaid(s.phone, rest))
+	require.Equal(t, sales.Unpaid{Earlier: 100, Most: 900, Unsure: true}, unpaid(s.phone, s.whole))
+	require.Equal(t, sales.Unpaid{Earlier: 50, Most: 900, Unsure: true}, unpaid(s.tablet, rest))
 	s.phone.sync()
 	s.tablet.sync()
 	s.tablet.statement()
-	require.Equal(t, Unpaid{150, 850, true}, unpaid(s.tablet, rest))
+	require.Equal(t, sales.Unpaid{Earlier: 150, Most: 850, Unsure: true}, unpaid(s.tablet, rest))
 }
 
 func TestARequestForAnyAmountIsPaidOnce(t *testing.T) {
@@ -102,27 +105,27 @@ func TestNothingThatATillRefusedOrDoubtsCountsAsPaid(t *testing.T) {
 		g, p := r.Grant.Result.Standing, &r.Payment
 		r.Grant.Outcome.Epoch, r.Payment.Epoch, g.Key, g.Tip = 9, 9, protocol.PublicKeyOf(key), 0
 		p.Key, p.Since, p.Seq, p.Entry.Amount, p.Total = g.Key, 0, seq, 999, 999
-		p.Entry.Ref = FirstRef(p.Entry.Ref) + "/0.01"
+		p.Entry.Ref = sales.FirstRef(p.Entry.Ref) + "/0.01"
 		r.Grant.Path, r.Grant.Outcome.Results = protocol.Path{}, r.Grant.Result.Leaf()
 		p.Sign(s.shop.Ledger, key)
 		return FormatReceipt(r)
 	}
-	tally := func() Tally { return fixture.Must(s.shop.Collect(s.shop.read(s.whole).Ref, 1000)).Tally }
+	tally := func() sales.Tally { return fixture.Must(s.shop.Collect(s.shop.read(s.whole).Ref, 1000)).Tally }
 	s.shop.expectReceive(forge(1), AlreadyReceived)
 	s.shop.expectReceive(real, protocol.OK)
-	require.Equal(t, Tally{Asked: 1000, Paid: 1, Parts: 1, Due: 999}, tally())
+	require.Equal(t, sales.Tally{Asked: 1000, Paid: 1, Parts: 1, Due: 999}, tally())
 	doubted := fixture.Must(s.shop.Receive(forge(7)))
-	require.Equal(t, Tally{Asked: 1000, Paid: 1, Pending: 999, Parts: 2}, tally())
+	require.Equal(t, sales.Tally{Asked: 1000, Paid: 1, Pending: 999, Parts: 2}, tally())
 	s.shop.settle(Refused, doubted)
-	require.Equal(t, Tally{Asked: 1000, Paid: 1, Parts: 1, Due: 999}, tally())
-	require.EqualValues(t, 999, fixture.Must(s.shop.OpenBills(nil))[0].Due)
+	require.Equal(t, sales.Tally{Asked: 1000, Paid: 1, Parts: 1, Due: 999}, tally())
+	require.EqualValues(t, 999, s.shop.openBills()[0].Due)
 }
 
 func TestAPartThatIsRefusedAfterTheRestWasPaidIsOwedAgain(t *testing.T) {
 	for _, first := range []protocol.Amount{600, 500, 300} { // what is owed again is more than the rest, the same, or less
 		s := newSale(t)
 		owed := func() (sum protocol.Amount) {
-			for _, bill := range fixture.Must(s.shop.OpenBills(nil)) {
+			for _, bill := range s.shop.openBills() {
 				sum += bill.Due
 			}
 			return sum
@@ -134,7 +137,7 @@ func TestAPartThatIsRefusedAfterTheRestWasPaidIsOwedAgain(t *testing.T) {
 		require.Equal(t, first, owed())
 
 		again := fixture.Must(s.shop.Collect(bad.Ref, 0)).Rest
-		require.Equal(t, Unpaid{Most: protocol.MaxAmount}, fixture.Must(s.tablet.Unpaid(s.tablet.read(again))))
+		require.Equal(t, sales.Unpaid{Most: protocol.MaxAmount}, fixture.Must(s.tablet.Unpaid(s.tablet.read(again))))
 		again = s.take(s.tablet, again, 100).Rest
 		require.Equal(t, first-100, owed())
 		fixture.WantCode(t, errOf(s.tablet.payPart(again, first-99)), AlreadyPaid)
@@ -147,9 +150,9 @@ func TestAPartThatIsRefusedAfterTheRestWasPaidIsOwedAgain(t *testing.T) {
 func TestWhatIsStillOwedStaysInBothHistoriesUntilItIsPaid(t *testing.T) {
 	s := newSale(t)
 	rest := s.take(s.phone, s.whole, 600).Rest
-	open := []OpenBill{{To: s.shop.Account, Ref: FirstRef(s.phone.read(rest).Ref), Due: 400}}
+	open := []sales.OpenBill{{To: s.shop.Account, Ref: sales.FirstRef(s.phone.read(rest).Ref), Due: 400}}
 	for _, p := range []*phone{s.shop, s.phone} {
-		require.Equal(t, open, fixture.Must(p.OpenBills(nil)))
+		require.Equal(t, open, p.openBills())
 	}
 	s.shop.settle(Confirmed, fixture.Must(s.shop.Receipts())...)
 	s.phone.committee.Pass(lifetime + day)
@@ -157,15 +160,15 @@ func TestWhatIsStillOwedStaysInBothHistoriesUntilItIsPaid(t *testing.T) {
 	for _, p := range all {
 		p.sync()
 	}
-	require.Empty(t, fixture.Must(s.shop.OpenBills(nil)), "the rest may be in the part of the history that it lacks")
+	require.Equal(t, open, s.shop.openBills())
 	require.Zero(t, s.take(s.tablet, rest, 400).Due, "the first part is not asked for again")
-	require.Empty(t, fixture.Must(s.tablet.OpenBills(nil)))
+	require.Empty(t, s.tablet.openBills())
 	for _, p := range []*phone{s.phone, s.otherTill} {
-		require.Equal(t, open, fixture.Must(p.OpenBills(p.statement())))
+		require.Equal(t, open, p.statement().openBills())
 	}
 	s.tablet.sync()
 	for _, p := range all {
-		require.Empty(t, fixture.Must(p.OpenBills(p.statement())))
+		require.Empty(t, p.statement().openBills())
 	}
 }
 
@@ -212,7 +215,7 @@ func TestAnOldRequestHasNoDefaultAmount(t *testing.T) {
 	s.phone.committee.Pass(ShowWithin.Std() - time.Minute)
 	require.False(t, fixture.Must(s.tablet.Unpaid(s.tablet.read(s.whole))).Unsure)
 	s.phone.committee.Pass(time.Minute + time.Second)
-	require.Equal(t, Unpaid{Most: 1000, Unsure: true}, fixture.Must(s.tablet.Unpaid(s.tablet.read(s.whole))))
+	require.Equal(t, sales.Unpaid{Most: 1000, Unsure: true}, fixture.Must(s.tablet.Unpaid(s.tablet.read(s.whole))))
 	rest := fixture.Must(s.shop.Collect(s.shop.read(s.whole).Ref, 0)).Rest
 	require.False(t, fixture.Must(s.tablet.Unpaid(s.tablet.read(rest))).Unsure)
 	require.EqualValues(t, 300, fixture.Must(s.tablet.payPart(rest, 100)).Owed)
@@ -225,7 +228,7 @@ func TestATillGoesOnShowingWhatIsOwedWhateverThePayerWritesInTheReference(t *tes
 	}{{"%2F5.00", 500}, {"%2F5.00", 200}, {"", 200}} {
 		s := newSale(t)
 		owed := func() (sum protocol.Amount) {
-			for _, bill := range fixture.Must(s.shop.OpenBills(s.shop.statement())) {
+			for _, bill := range s.shop.statement().openBills() {
 				sum += bill.Due
 			}
 			return sum
@@ -251,7 +254,7 @@ func TestNoPaymentLowersWhatATillIsOwedByMoreThanItsAmount(t *testing.T) {
 		s.take(s.phone, s.whole, 100)
 		fixture.Must(s.tablet.payPart(strings.Replace(s.whole, "%2F10.00", due, 1), 1)) // and it is never shown
 		s.tablet.sync()
-		open := fixture.Must(s.shop.OpenBills(s.shop.statement()))
+		open := s.shop.statement().openBills()
 		require.Len(t, open, 1)
 		require.EqualValues(t, 899, open[0].Due)
 	}
@@ -261,14 +264,14 @@ func TestWhatWasRefundedOfAPartIsOwedAgain(t *testing.T) {
 	for _, back := range []protocol.Amount{900, 50} {
 		s := newSale(t)
 		rest := s.take(s.phone, s.whole, 900).Rest
-		refund := fixture.Must(s.shop.Receipts())[0].Refunding()
+		refund := Refunding(fixture.Must(s.shop.Receipts())[0])
 		refund.Amount = back
 		s.phone.pay(s.shop, 1000) // so that the shop has enough to refund with
 		s.phone.sync()
 		s.shop.sync()
 		fixture.Must(s.shop.Pay(refund))
 		got := s.take(s.tablet, rest, 100)
-		require.Equal(t, Tally{Asked: 1000, Paid: 1000 - back, Parts: 2, Due: back}, got.Tally)
+		require.Equal(t, sales.Tally{Asked: 1000, Paid: 1000 - back, Parts: 2, Due: back}, got.Tally)
 		require.Zero(t, s.take(s.tablet, got.Rest, back).Due)
 	}
 }
@@ -276,5 +279,14 @@ func TestWhatWasRefundedOfAPartIsOwedAgain(t *testing.T) {
 func TestAPendingReceiptCannotBeRefunded(t *testing.T) {
 	s := newSale(t)
 	r := fixture.Must(s.otherTill.Receive(fixture.Must(s.phone.payPart(s.whole, 1000)).Receipt))
-	fixture.WantCode(t, errOf(s.otherTill.Refunds(r.SpendID, WholeHistory)), WrongTill)
+	fixture.WantCode(t, errOf(s.otherTill.Refunds(r.SpendID)), WrongTill)
+}
+
+func TestATillDoesNotKeepThePartsOfAPaidBillForGood(t *testing.T) {
+	s := newSale(t)
+	s.take(s.phone, s.take(s.phone, s.whole, 600).Rest, 400)
+	s.shop.settle(Confirmed, fixture.Must(s.shop.Receipts())...)
+	s.shop.committee.Pass(365 * day)
+	s.shop.sync()
+	require.Empty(t, s.shop.rows())
 }

@@ -3,7 +3,9 @@ package device
 import (
 	"cmp"
 	"context"
+	"time"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -20,20 +22,26 @@ type Bill struct {
 	Committees uint32
 	// Single says that Ref names a request which is to be paid only once, whole or in parts.
 	Single bool
-	Made   protocol.Time // when that request or the refunded payment was, or 0 if that is not known
+	Made   protocol.Time // when that request was, or 0 if that is not known
 	Terms  Terms         // the payee's
 	// Wanted, if it is set, ends when the member calls the payment off. It is asked last of all, in the device's turn at its storage.
 	Wanted context.Context `json:"-"`
-	// Ticket, if set, has the device keep the Answer.
-	Ticket Ticket
+	// Name, if set, has the payment made only once.
+	Name Name
+
+	granted *protocol.Time // see PayUnseen
 }
 
 // Paid tells of a spend that is saved.
 type Paid struct {
-	Seq       uint64
-	Remaining protocol.Amount
-	Receipt   string          // empty from Spend
-	Owed      protocol.Amount // what is left of a bill that is paid in parts
+	Seq       uint64             `json:"seq"`
+	To        protocol.AccountID `json:"to"`
+	Amount    protocol.Amount    `json:"amount"`
+	Remaining protocol.Amount    `json:"remaining"`
+	// Receipt is empty from Spend, and may be for a Repeated payment that is confirmed.
+	Receipt  string          `json:"receipt"`
+	Owed     protocol.Amount `json:"owed,omitzero"`     // what is left of a bill that is paid in parts
+	Repeated time.Time       `json:"repeated,omitzero"` // when it was made, if that was by an earlier call with its Name
 }
 
 // Pay saves a spend, and returns its receipt. It refuses with
@@ -45,27 +53,21 @@ func (d *Device) Pay(bill Bill) (Paid, error) { return d.pay(bill, true) }
 func (d *Device) Spend(bill Bill) (Paid, error) { return d.pay(bill, false) }
 
 func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
-	for {
-		history := d.historyOf(bill)
-		paid, err := d.payBy(history, bill, withReceipt)
-		// Since the search, a sync may have moved entries from the log to the history.
-		if err != errHistoryLacks || d.historyOf(bill).Recorded <= history.Recorded {
-			return paid, err
-		}
-	}
-}
-
-func (d *Device) payBy(history Found, bill Bill, withReceipt bool) (Paid, error) {
-	var role Role
-	if bill.Refund != (protocol.SpendID{}) {
-		role = d.role()
-	}
 	return get(d, func() (paid Paid, _ error) {
-		history := d.standing(history, d.roster)
-		e, err := d.approve(bill, history, role)
+		if earlier, err := d.named(bill.Name); err != nil {
+			return paid, err
+		} else if earlier != nil && earlier.digest != "" && earlier.digest != bill.digest() {
+			return paid, protocol.Errorf(NameUsed, "nothing was paid: another payment, entry %d, has that name; choose a new one", earlier.Seq)
+		} else if earlier != nil {
+			return d.repeat(earlier)
+		}
+		e := bill.entry(d.Clock.entryTime())
+		owed, err := d.approve(bill, e)
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
 			e.GrantedAt = d.grantedAt(&e)
 			paid.Receipt, err = d.receipt(d.log.end.Seq, e, bill.Committees)
+		} else if err == nil && bill.granted != nil {
+			e = d.unseenEntry(bill, e)
 		}
 		if err == nil && bill.Wanted != nil {
 			err = bill.Wanted.Err()
@@ -75,47 +77,72 @@ func (d *Device) payBy(history Found, bill Bill, withReceipt bool) (Paid, error)
 		}
 		if d.write(e); bill.Single {
 			d.notePaid(bill)
-			paid.Owed = d.unpaid(bill, history.Lines).Most
 		}
-		paid.Seq, paid.Remaining = d.log.end.Seq, d.remaining()
-		d.noteAnswer(&Answer{answerHeader{bill.Ticket, paid.Seq, e.To, e.Amount, paid.Owed, e.Time}, paid.Receipt})
+		paid = Paid{Seq: d.log.end.Seq, To: e.To, Amount: e.Amount, Remaining: d.remaining(), Receipt: paid.Receipt, Owed: owed}
+		d.name(bill, paid, e.Time)
 		return paid, nil
 	})
 }
 
-// approve returns the entry that would pay a bill, or says why there is none. A refusal changes nothing.
-func (d *Device) approve(bill Bill, history Found, role Role) (protocol.Entry, error) {
-	e := protocol.Entry{To: bill.To, Amount: bill.Amount, Time: d.Clock.entryTime(), Ref: bill.Ref, Refund: bill.Refund, Extension: bill.Extension}
-	if err := d.usable(); err != nil {
-		return e, err
+func (b Bill) entry(date int64) protocol.Entry {
+	return protocol.Entry{To: b.To, Amount: b.Amount, Time: date, Ref: b.Ref, Refund: b.Refund, Extension: b.Extension}
+}
+
+// Unpaid looks for earlier payments towards a request, as ParseInvoice has read it.
+func (d *Device) Unpaid(request Bill) (sales.Unpaid, error) {
+	return get(d, func() (u sales.Unpaid, err error) {
+		if u.Most = protocol.MaxAmount; request.Single {
+			err = d.consult(func(t *sales.Table) { u, _ = t.Unpaid(request.entry(0), request.Made) })
+		}
+		return u, err
+	})
+}
+
+// checkOnce refuses to pay a request or a refund twice. It returns what would be left of the request.
+func (d *Device) checkOnce(bill Bill, e protocol.Entry) (owed protocol.Amount, refusal error) {
+	refunds := bill.Refund != protocol.SpendID{} && !d.config.Light
+	if !bill.Single && !refunds {
+		return 0, nil
 	}
-	if a := d.answers[bill.Ticket]; a != nil {
-		return e, protocol.Errorf(AlreadyPaid, "this was paid already, as entry %d", a.Seq)
+	err := d.consult(func(t *sales.Table) {
+		if refunds {
+			refusal = d.checkRefund(t, bill)
+		}
+		if !bill.Single {
+			return
+		}
+		u, left := t.Unpaid(e, bill.Made)
+		if owed = left; e.Amount > u.Most && u.Earlier > 0 {
+			refusal = protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)
+		} else if d.forgets(t, bill.Made) && d.mayHavePaid(bill) {
+			refusal = errHistoryLacks
+		}
+	})
+	return owed, cmp.Or(err, refusal)
+}
+
+// approve says why an entry may not pay a bill, or else what would be left of that. A refusal changes nothing.
+func (d *Device) approve(bill Bill, e protocol.Entry) (owed protocol.Amount, err error) {
+	if err := cmp.Or(d.usable(), d.checkEntry(&e)); err != nil {
+		return 0, err
 	}
-	if u := d.unpaid(bill, history.Lines); e.Amount > u.Most && u.Earlier > 0 {
-		return e, protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)
-	}
-	if bill.Single && d.forgets(history) && d.mayHavePaid(bill) {
-		return e, errHistoryLacks
-	}
-	switch err := cmp.Or(d.checkEntry(&e), d.checkRefund(bill, history, role)); {
+	switch owed, err = d.checkOnce(bill, e); {
 	case err != nil:
-		return e, err
-	case e.Amount <= d.remaining():
-		_, due := splitDue(e.Ref) // a bill that is paid in parts is one payment to its payee
-		return e, bill.Terms.check(max(e.Amount, due), d.lifetime()-d.timeLeft())
+		return 0, err
+	case e.Amount <= d.remaining(): // a bill that is paid in parts is one payment to its payee
+		return owed, bill.Terms.check(max(e.Amount, sales.DueIn(e.Ref)), d.lifetime()-d.timeLeft())
 	case d.expired():
-		return e, errExpired
+		return 0, errExpired
 	case d.Grant.Request == 0:
-		return e, errNoGrant
+		return 0, errNoGrant
 	}
-	return e, protocol.Errorf(protocol.OverGrant,
+	return 0, protocol.Errorf(protocol.OverGrant,
 		"this device has %s left of its grant, which does not cover %s; sync for a refill", d.remaining(), e.Amount)
 }
 
 // grantedAt returns the GrantedAt of a new entry. One that names its till needs none.
 func (d *Device) grantedAt(e *protocol.Entry) protocol.Time {
-	if grant, err := protocol.DecodeConfirmation(d.proof); err == nil && namedIn(e) == 0 {
+	if grant, err := protocol.DecodeConfirmation(d.proof); err == nil && sales.NamedIn(e) == 0 {
 		return grant.Outcome.Time
 	}
 	return 0
@@ -131,23 +158,6 @@ func (d *Device) checkEntry(e *protocol.Entry) error {
 	}
 	return e.CheckUnder(rules)
 }
-
-// A Progress says how far a payment has got.
-type Progress uint8
-
-const (
-	Saved     Progress = iota // it is on this device, and not known to be confirmed
-	Confirmed                 // it is in the payee's statement
-	Refused                   // the payee will not get it
-	Pending                   // its receipt is kept, but the payee cannot tell yet whether it is good
-)
-
-func (p Progress) String() string { return [...]string{"saved", "confirmed", "refused", "pending"}[p] }
-
-func (p Progress) settled() bool { return p == Confirmed || p == Refused }
-
-// MarshalText gives a Progress its name in JSON.
-func (p Progress) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
 
 // A Payment is a spend that this device made.
 type Payment struct {
@@ -182,4 +192,24 @@ func (d *Device) Payments() ([]Payment, error) {
 		}
 		return list, nil
 	})
+}
+
+// mayHavePaid reports whether an entry that has left the log may have paid a request. Any clock may be wrong, but a request
+// keeps its date. The log's own dates cover the other requests for the same bill, which are made soon after a part is paid.
+func (d *Device) mayHavePaid(request Bill) bool {
+	return request.Made <= d.latestPaid || d.log.base.Time >= request.Made.Add(-ShowWithin).Std().Unix()
+}
+
+func (s *state) notePaid(request Bill) {
+	if request.Made > s.latestPaid {
+		s.latestPaid = request.Made
+		s.unsaved = s.appendLatestPaid(s.unsaved)
+	}
+}
+
+func (s *state) appendLatestPaid(b []byte) []byte {
+	if s.latestPaid == 0 {
+		return b
+	}
+	return appendNumber(append(b, partLatestPaid), int64(s.latestPaid))
 }

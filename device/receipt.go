@@ -79,30 +79,32 @@ func ParseReceipt(text string) (*protocol.Receipt, error) {
 
 // Receipt makes the receipt of an unconfirmed spend again.
 func (d *Device) Receipt(seq uint64) (string, error) {
-	return get(d, func() (string, error) {
-		if err := d.enrolled(); err != nil {
-			return "", err
+	return get(d, func() (string, error) { return d.receiptOf(seq) })
+}
+
+func (d *Device) receiptOf(seq uint64) (string, error) {
+	if err := d.enrolled(); err != nil {
+		return "", err
+	}
+	switch {
+	case d.progress(seq) == Refused && (seq > d.Confirmed || d.whyRefused(seq) == RestoredCopy):
+		return "", errRestoredCopy
+	case d.Life&copied != 0 && seq > d.Confirmed && d.isInDoubt(seq): // another entry may have its number
+		return "", errRestoredCopy
+	case seq > 0 && seq <= d.Confirmed:
+		return "", protocol.Errorf(protocol.AlreadyConfirmed, "the committee has entry %d, so it needs no receipt; the statement says what came of it", seq)
+	case seq > 0 && seq <= d.log.end.Seq && d.Grant.Request == 0:
+		return "", protocol.Errorf(NoReceipt, "the grant of entry %d is surrendered; sync, and the payee will have it in its statement", seq)
+	case seq > 0 && seq <= d.log.end.Seq && d.Grant.left(d.log.at(seq)) < 0:
+		// Its payee would take a receipt on the present grant for a cheat's.
+		return "", protocol.Errorf(NoReceipt, "the committee no longer holds the grant of entry %d; do not pay again, as a sync pays it once the account has the credit", seq)
+	}
+	for n, e := range d.log.search(seq-1, nil) {
+		if n == seq {
+			return d.receipt(seq-1, e, 0)
 		}
-		switch {
-		case d.progress(seq) == Refused && (seq > d.Confirmed || d.whyRefused(seq) == RestoredCopy):
-			return "", errRestoredCopy
-		case d.Life&copied != 0 && seq > d.Confirmed && d.isInDoubt(seq): // another entry may have its number
-			return "", errRestoredCopy
-		case seq > 0 && seq <= d.Confirmed:
-			return "", protocol.Errorf(protocol.AlreadyConfirmed, "the committee has entry %d, so it needs no receipt; the statement says what came of it", seq)
-		case seq > 0 && seq <= d.log.end.Seq && d.Grant.Request == 0:
-			return "", protocol.Errorf(NoReceipt, "the grant of entry %d is surrendered; sync, and the payee will have it in its statement", seq)
-		case seq > 0 && seq <= d.log.end.Seq && d.Grant.left(d.log.at(seq)) < 0:
-			// Its payee would take a receipt on the present grant for a cheat's.
-			return "", protocol.Errorf(NoReceipt, "the committee no longer holds the grant of entry %d; do not pay again, as a sync pays it once the account has the credit", seq)
-		}
-		for n, e := range d.log.all() {
-			if n == seq {
-				return d.receipt(seq-1, e, 0)
-			}
-		}
-		return "", protocol.Errorf(NoReceipt, "this device has made no payment numbered %d", seq)
-	})
+	}
+	return "", protocol.Errorf(NoReceipt, "this device has made no payment numbered %d", seq)
 }
 
 // receipt signs for the spend e that follows entry previous.
@@ -122,14 +124,14 @@ func (d *Device) receipt(previous uint64, e protocol.Entry, committees uint32) (
 	if payment.Cut() {
 		payment.Meter = proof.Result.Standing.Meter
 		payment.Sign(d.Ledger, key[:])
-		rest := d.log.from(d.Grant.Tip)
+		after := d.Grant.Tip
 		for i := range payment.Stretches() {
 			last := payment.StretchEnd(i)
-			stretch, err := payment.SignStretch(roster, key[:], rest.segment(d.Device, rest.base.Seq, last))
+			stretch, err := payment.SignStretch(roster, key[:], d.log.segment(d.Device, after, last))
 			if err != nil {
 				return "", err
 			}
-			r.Stretches, rest = append(r.Stretches, stretch), rest.from(last)
+			r.Stretches, after = append(r.Stretches, stretch), last
 		}
 	}
 	r.Payment = *payment

@@ -68,7 +68,7 @@ func TestASettledReceiptIsNeverANewPaymentThoughItIsForgotten(t *testing.T) {
 	receipt := payer.pay(shop, 30).Receipt
 	r := fixture.Must(shop.Receive(receipt))
 	r.Progress = Confirmed
-	fixture.WantCode(t, errOf(shop.Settle(shop.Roster().Epoch(), protocol.TimeOf(c.Now()), []Received{r})), protocol.OK)
+	shop.settle(r.Progress, r)
 	c.Pass(lifetime - time.Minute)
 	shop.sync()
 	shop.expectReceive(receipt, AlreadyReceived)
@@ -150,7 +150,7 @@ func TestARefundNamesTheOriginal(t *testing.T) {
 	original := fixture.Must(shop.Receive(payer.pay(shop, 30).Receipt))
 	payer.sync()
 	shop.sync()
-	if r := fixture.Must(payer.Receive(fixture.Must(shop.Pay(original.Refunding())).Receipt)); r.Refund != original.SpendID || r.Amount != 30 {
+	if r := fixture.Must(payer.Receive(fixture.Must(shop.Pay(Refunding(original))).Receipt)); r.Refund != original.SpendID || r.Amount != 30 {
 		t.Fatalf("received %+v", r)
 	}
 }

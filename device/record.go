@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -12,31 +13,35 @@ import (
 // and a body; a blob is a length and that many bytes. The first record of a
 // storage holds the whole state, and starts with partStart.
 const (
-	partStart      = iota + 1 // the format's version, and the log's base
-	partCore                  // the core, and the sequence number of the log's base
-	partEntry                 // an entry, its time as a step from the one before
-	partClock                 // the step of Clock.Wall since it was last saved
-	partNotice                // a noticeHeader, then blobs: Kind, Why
-	partProof                 // a blob: the grant's confirmation
-	partHandover              // a blob: a handover
-	partReceived              // a receivedHeader, then blobs: the entry, Name, Why, the hand-in
-	partForgotten             // the SpendID of the last forgotten receipt from one payer
-	partStray                 // a stray
-	partStall                 // a stallHeader, then a blob: the name card
-	partStopped               // a day, then a blob: devices to remember until then
-	partRival                 // as partReceived
-	partTimedClock            // as partClock, then the step of the uptime
-	partAnswer                // an answerHeader, then a blob: the receipt
-	partPaged                 // as partReceived, then the page of the shelf that has its hand-in, and whether it was found to be missing
-	partShelved               // the storedKey of a part of a bill that has moved to the shelf
-	partWaits                 // the storedKey of a receipt, then a blob: Waits
-	partTurns                 // the turns
-	partCounted               // a counted
-	partLatestPaid            // the state's latestPaid
+	partStart        = iota + 1 // the format's version, and the log's base
+	partCore                    // the core, and the sequence number of the log's base
+	partEntry                   // an entry, its time as a step from the one before
+	partClock                   // the step of Clock.Wall since it was last saved
+	partNotice                  // a noticeHeader, then blobs: Kind, Why
+	partProof                   // a blob: the grant's confirmation
+	partHandover                // a blob: a handover
+	partReceived                // only in version 1
+	partForgotten               // only in version 1
+	partStray                   // a stray
+	partStall                   // a stallHeader, then a blob: the name card
+	partStopped                 // a day, then a blob: devices to remember until then
+	partRival                   // only in version 1
+	partTimedClock              // as partClock, then the step of the uptime
+	partAnswer                  // only in version 1
+	partPaged                   // only in version 1
+	partShelved                 // only in version 1
+	partWaits                   // only in version 1
+	partTurns                   // the turns
+	partCounted                 // only in version 1
+	partLatestPaid              // the state's latestPaid
+	partNamed                   // an answerHeader, then blobs: the receipt, the bill's digest
+	partNamesMoved              // nothing
+	partTableVersion            // the state's tableVersion
+	partNameUsed                // a name's fingerprint
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
-const formatVersion = 1
+const formatVersion = 2
 
 // appendPart adds to a record a part that is a value of fixed size, unless that is nil, and then blobs.
 func appendPart(b []byte, kind byte, fixed any, blobs ...[]byte) []byte {
@@ -100,8 +105,10 @@ func (d *Device) save() error {
 	d.noteClock()
 	// Rewriting only when most of the storage is dead keeps the cost linear.
 	const coreSize, handoverSize, noticeSize = 600, 2000, 50
-	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + d.answersSize() + d.stall.size() + noticeSize*len(d.notices) + handoverSize*(int(d.roster.Epoch())+len(d.rivals))
-	if d.stored += len(d.unsaved); d.stored > 2*live || d.rewrite {
+	live := coreSize + len(d.proof) + len(d.log.data) + d.answersSize() + d.stall.size() + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
+	if d.stored += len(d.unsaved); d.old != nil && d.rewrite {
+		return d.upgrade()
+	} else if d.old == nil && (d.stored > 2*live || d.rewrite) {
 		return d.compact()
 	}
 	err := d.storage.Append(d.unsaved)
@@ -114,24 +121,40 @@ func (d *Device) save() error {
 
 // compact replaces the storage's records with one that holds the whole state.
 func (d *Device) compact() error {
-	d.unsaved = appendPart([]byte{partStart}, formatVersion, &d.log.base)
-	previous := d.log.base.Time
-	for _, e := range d.log.all() {
-		d.unsaved, previous = protocol.AppendEntry(append(d.unsaved, partEntry), &e, previous), e.Time
+	record := d.whole()
+	d.stored, d.rewrite = len(record), false
+	return d.storage.Replace(record)
+}
+
+// Leave calls move, in the device's turn at its storage, with the one record that it is to have in another.
+// That must see to it that the device can then use the old storage no more.
+func (d *Device) Leave(to Storage, move func(record []byte) error) error {
+	return d.do(func() error {
+		if err := d.edit(func(*sales.Table) error { return nil }); err != nil { // which upgrades it
+			return err
+		}
+		moved := d.state
+		moved.Stamp = stampOf(to)
+		return move(moved.whole())
+	})
+}
+
+func (s *state) whole() []byte {
+	s.unsaved = appendPart([]byte{partStart}, formatVersion, &s.log.base)
+	previous := s.log.base.Time
+	for _, e := range s.log.all() {
+		s.unsaved, previous = protocol.AppendEntry(append(s.unsaved, partEntry), &e, previous), e.Time
 	}
-	d.noteCore()
-	d.noteProof()
-	record := appendHandovers(d.unsaved, d.roster.HandoversSince(0))
-	record = d.appendStrays(d.inbox.appendParts(d.stall.appendParts(record)))
-	for _, n := range d.notices {
+	s.noteCore()
+	s.noteProof()
+	record := appendHandovers(s.unsaved, s.roster.HandoversSince(0))
+	record = s.appendStrays(s.stall.appendParts(record))
+	for _, n := range s.notices {
 		record = n.appendPart(record)
 	}
-	for _, k := range d.rivals {
-		record = k.appendPart(record, partRival)
-	}
-	record = d.appendLatestPaid(d.turns.appendPart(d.appendAnswers(record)))
-	d.unsaved, d.stored, d.rewrite = nil, len(record), false
-	return d.storage.Replace(record)
+	record = s.appendVersion(s.appendLatestPaid(s.turns.appendPart(s.appendAnswers(record))))
+	s.unsaved = nil
+	return record
 }
 
 // load rebuilds the state from a storage's records.
@@ -162,9 +185,10 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 	if grant, err := protocol.DecodeConfirmation(s.proof); err == protocol.ErrNewer || err == nil && grant.Result.Extension.Understood() != nil {
 		return s, protocol.ErrNewer
 	}
-	s.savedClock = s.Clock
+	if s.savedClock = s.Clock; s.old != nil {
+		s.old.finish(&s)
+	}
 	_ = s.follow(roster.HandoversSince(s.roster.Epoch())) // The device can still pay if those handovers belong to another history.
-	s.inbox.forgetOld(s.Heard.Time, s.isUntold)
 	return s, nil
 }
 
@@ -173,6 +197,8 @@ func (s *state) readStart(c *codec.Codec) {
 	switch c.Struct(&start); {
 	case start.Kind != partStart:
 		c.Fail(errGarbled)
+	case start.Version == 1:
+		s.old = new(version1)
 	case start.Version != formatVersion:
 		c.Fail(protocol.ErrNewer)
 	}
@@ -210,32 +236,20 @@ func (s *state) readPart(c *codec.Codec) {
 			s.roster, err = s.roster.Follow(*h)
 			c.Fail(err)
 		}
-	case partReceived:
-		s.inbox.put(readReceived(c))
-	case partPaged:
-		k := readReceived(c)
-		k.walkPage(c)
-		s.inbox.put(k)
-	case partShelved:
-		var key storedKey
-		c.Struct(&key)
-		s.inbox.shelve(key)
-	case partWaits:
-		s.inbox.readWaits(c)
-	case partCounted:
-		s.inbox.readCounted(c)
-	case partRival:
-		s.putRival(readReceived(c))
-	case partForgotten:
-		var id protocol.SpendID
-		c.Struct(&id)
-		s.inbox.forget(id)
 	case partStall:
 		s.readStall(c)
 	case partStopped:
 		s.readStopped(c)
-	case partAnswer:
-		s.readAnswer(c)
+	case partNamed:
+		s.putAnswer(readAnswer(c))
+	case partNameUsed:
+		s.usedNames = append(s.usedNames, readNumber(c))
+	case partNamesMoved:
+		s.namesMoved = true
+	case partTableVersion:
+		s.tableVersion = uint64(readNumber(c))
+	case partReceived, partForgotten, partRival, partAnswer, partPaged, partShelved, partWaits, partCounted:
+		s.readOldPart(kind[0], c)
 	case partTurns:
 		s.turns = new(turns)
 		c.Struct(s.turns)

@@ -32,8 +32,7 @@ func live(rng *rand.Rand, p, other *phone) {
 		_, _ = p.Receive(other.pay(p, 1).Receipt) // it may have expired
 	case 6:
 		for _, claim := range fixture.Must(p.Unsettled()) {
-			claim.Progress, claim.Why = Progress(rng.IntN(3)), protocol.Forked
-			fixture.WantCode(p.t, errOf(p.Settle(p.Roster().Epoch(), protocol.TimeOf(p.committee.Now()), []Received{claim.Received})), protocol.OK)
+			p.settle(Progress(rng.IntN(3)), claim.Received)
 		}
 	default:
 		_, _ = p.Spend(Bill{To: other.Account, Amount: protocol.Amount(1 + rng.IntN(300)), Ref: "x"[:rng.IntN(2)]})
@@ -132,20 +131,19 @@ func TestADamagedLogIsRefusedAndNeverHalfRead(t *testing.T) {
 	unsigned := payer.ask()
 	unsigned.Votes = nil
 	for name, record := range map[string][]byte{
-		"a part of no kind":      {0},
-		"a cut core":             {partCore, 1},
-		"a cut entry":            {partEntry, 4},
-		"a cut number":           {partClock},
-		"a long blob":            {partProof, 4, 0},
-		"a negative blob":        {partProof, 1},
-		"rubbish for a handover": appendPart(nil, partHandover, nil, []byte{1}),
-		"a false handover":       appendHandovers(nil, []protocol.Confirmation{*unsigned}),
-		"an unknown progress":    (&kept{Received: Received{Entry: protocol.Entry{Amount: 1}, Progress: Pending + 1}}).appendPart(nil, partReceived),
-		"a receipt for nothing":  new(kept).appendPart(nil, partReceived),
-		"a pending stray":        appendPart(nil, partStray, &stray{1, Pending}),
-		"confirmed past its end": changed(func(s *state) { s.Confirmed++ }),
-		"confirmed before it":    changed(func(s *state) { s.Confirmed-- }),
-		"dropped past its end":   changed(func(s *state) { s.log.base.Seq++ }),
+		"a part of no kind":          {0},
+		"a cut core":                 {partCore, 1},
+		"a cut entry":                {partEntry, 4},
+		"a cut number":               {partClock},
+		"a long blob":                {partProof, 4, 0},
+		"a negative blob":            {partProof, 1},
+		"rubbish for a handover":     appendPart(nil, partHandover, nil, []byte{1}),
+		"a false handover":           appendHandovers(nil, []protocol.Confirmation{*unsigned}),
+		"a part of the first format": {partForgotten, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1},
+		"a pending stray":            appendPart(nil, partStray, &stray{1, Pending}),
+		"confirmed past its end":     changed(func(s *state) { s.Confirmed++ }),
+		"confirmed before it":        changed(func(s *state) { s.Confirmed-- }),
+		"dropped past its end":       changed(func(s *state) { s.log.base.Seq++ }),
 	} {
 		_, err := load(payer.roster, [][]byte{whole[0], record})
 		require.ErrorIs(t, err, ErrCorrupt, name)
@@ -159,7 +157,7 @@ func TestADamagedLogIsRefusedAndNeverHalfRead(t *testing.T) {
 }
 
 // An unusable is a storage that cannot be locked.
-type unusable struct{ Storage }
+type unusable struct{ Home }
 
 func (unusable) Lock() ([][]byte, bool, error) { return nil, false, errDisk }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -37,7 +38,7 @@ func TestLong_TheRestOfABillCanBePaidWhateverTheTillsNumber(t *testing.T) {
 			ref := shop.read(request).Ref
 			for range 3 { // The payer pays a wrong amount, and the shop gives it back.
 				part := fixture.Must(shop.Receive(fixture.Must(payer.payPart(request, 12_00)).Receipt))
-				fixture.Must(shop.Pay(part.Refunding()))
+				fixture.Must(shop.Pay(Refunding(part)))
 				got := fixture.Must(shop.Collect(ref, 1200_00))
 				require.EqualValues(t, 1200_00, got.Due)
 				request = got.Rest
@@ -54,10 +55,10 @@ func TestTheRestOfABillCanBePaidInAnyRound(t *testing.T) {
 	shop.sync()
 	payer.sync()
 	request := fixture.Must(shop.Invoice(1200_00))
-	first := FirstRef(shop.read(request).Ref)
+	first := sales.FirstRef(shop.read(request).Ref)
 	for round := range 40 {
 		part := fixture.Must(shop.Receive(fixture.Must(payer.payPart(request, 12_00)).Receipt))
-		fixture.Must(shop.Pay(part.Refunding()))
+		fixture.Must(shop.Pay(Refunding(part)))
 		got := fixture.Must(shop.Collect(part.Ref, 1200_00))
 		require.EqualValues(t, 1200_00, got.Due)
 		require.Equal(t, round < 35, got.Ref == first, "it is a new bill only when there is no room")
@@ -70,10 +71,10 @@ func TestAReferenceIsDatedByTheLedgerWhateverTheTillsClockSays(t *testing.T) {
 	c, _, shop := newPair(t)
 	shop.sync()
 	shop.offset = 400 * day
-	since := billedSince(shop.read(fixture.Must(shop.Invoice(1))).Ref)
+	since := sales.BilledSince(shop.read(fixture.Must(shop.Invoice(1))).Ref)
 	require.LessOrEqual(t, since, c.Now().Unix())
-	require.Greater(t, since, c.Now().Unix()-2*refDateUnit)
+	require.Greater(t, since, c.Now().Unix()-20*60)
 	for _, ref := range []string{"", "Fare", "till-7-QX4M2AB7K/1.00", "till-7-éééééé", "bill-7-eKq3x9TbwB7K"} {
-		require.Equal(t, WholeHistory, billedSince(ref), ref)
+		require.Zero(t, sales.BilledSince(ref), ref)
 	}
 }

@@ -1,9 +1,9 @@
 package device
 
 import (
-	"cmp"
-	"fmt"
+	"slices"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -16,70 +16,56 @@ type Refunds struct {
 	Rest Bill
 }
 
-// Refunds adds up those of a payment that is in the account's history, or whose receipt is here. since is a date no later than
-// the payment's, or WholeHistory. If this device may not pay back the rest, it returns Paid together with the reason.
-func (d *Device) Refunds(original protocol.SpendID, since int64) (r Refunds, err error) {
-	history, role := d.find(since, about(original)), d.role()
-	err = d.do(func() (err error) {
-		r, err = d.refunds(original, d.standing(history, d.roster), role)
+// Refunding returns the bill that pays a payment back in full.
+func Refunding(r Received) Bill { return Bill{To: r.From, Amount: r.Amount, Refund: r.SpendID} }
+
+// Refunds adds up those of a payment that is in the table. If this device may not pay back the rest, it returns Paid together with the reason.
+func (d *Device) Refunds(original protocol.SpendID) (r Refunds, err error) {
+	err = d.Table(func(t *sales.Table) (err error) {
+		r, err = d.refunds(t, original)
 		return err
 	})
 	return r, err
 }
 
-func (d *Device) refunds(original protocol.SpendID, history Found, role Role) (Refunds, error) {
-	payment, at, err := d.refundable(original, history.Lines)
+func (d *Device) refunds(t *sales.Table, original protocol.SpendID) (Refunds, error) {
+	payment, err := t.Refundable(original)
 	if err != nil {
 		return Refunds{}, err
 	}
-	rest := payment.Refunding()
-	paid := tally(d.parts(history.Lines, func(e *protocol.Entry) bool { return e.Refund == original && e.To == rest.To }), 0).Paid
-	switch rest.Amount = max(0, rest.Amount-paid); {
-	case rest.Amount == 0:
-	case d.config.History != nil && !role.refunds(d.Device, &payment.Entry, at):
-		return Refunds{Paid: paid}, errNotItsRefund
-	case d.forgets(history):
-		return Refunds{Paid: paid}, errHistoryLacks
+	rest := Bill{To: payment.From, Amount: max(0, payment.Amount-payment.Refunded), Refund: original}
+	switch {
+	case rest.Amount == 0 || d.config.Light:
+	case !d.mayRefund(t, payment):
+		return Refunds{Paid: payment.Refunded}, errNotItsRefund
+	case d.forgets(t, payment.Date):
+		return Refunds{Paid: payment.Refunded}, errHistoryLacks
 	}
-	return Refunds{paid, rest}, nil
+	return Refunds{payment.Refunded, rest}, nil
 }
 
-// refundable finds a payment to the account, and a time before which no other device had it in hand.
-func (d *Device) refundable(original protocol.SpendID, history []protocol.Line) (_ Received, at protocol.Time, err error) {
-	for _, line := range history {
-		if line.Kind == protocol.MovedBySpend && line.To == d.Account && line.Device == original.Device && line.Seq == original.Seq {
-			at = line.Confirmed
-			if namedIn(new(line.Entry())) == 0 { // another device may have called it good, and refunded it, long before it was confirmed
-				at = min(at, line.GrantedAt)
-			}
-			return Received{SpendID: original, From: line.From, Entry: line.Entry()}, at, nil
-		}
+// mayRefund reports whether a payment to the account is for this device to pay back.
+func (d *Device) mayRefund(t *sales.Table, payment sales.Refundable) bool {
+	till, view, turn := sales.NamedIn(&payment.Entry), t.LastHeard().Account, d.ownTurns().Refunds
+	switch cannotPay := func(v protocol.DeviceView) bool { return v.Device == till && v.ReceiveOnly }; {
+	case till == 0:
+		return d.hasTurn(turn, payment.Since, view)
+	case view != nil && slices.ContainsFunc(view.Devices, cannotPay):
+		return turn.covers(payment.Since) // A lost device never hears of it.
 	}
-	err = protocol.Errorf(NoReceipt, "this device knows of no payment %d:%d to its account; sync, or check the number", original.Device, original.Seq)
-	for _, k := range d.inbox.byID {
-		if k.SpendID != original || k.Why == protocol.UnknownDevice { // a forged one may have the number of a real one
-			continue
-		}
-		why := cmp.Or(k.Problem(), k.Doubt())
-		if why == nil {
-			if !k.repeat && k.Name != "" { // a true grant showed that it was not confirmed by then
-				at = k.GrantedAt
-			}
-			return k.Received, at, nil
-		}
-		err = fmt.Errorf("there is nothing to refund: %w", why)
-	}
-	return Received{}, 0, err
+	return till == d.Device
 }
 
-// checkRefund refuses to pay back more than is left. A Light device with no History is not held to that.
-func (d *Device) checkRefund(bill Bill, history Found, role Role) error {
-	if bill.Refund == (protocol.SpendID{}) || d.config.History == nil {
-		return nil
-	}
-	r, err := d.refunds(bill.Refund, history, role)
+// checkRefund refuses to pay back more than is left.
+func (d *Device) checkRefund(t *sales.Table, bill Bill) error {
+	r, err := d.refunds(t, bill.Refund)
 	if err == nil && (bill.To != r.Rest.To || bill.Amount > r.Rest.Amount) {
 		return protocol.Errorf(OverRefund, "%s of payment %d:%d is left to refund, to account %s", r.Rest.Amount, bill.Refund.Device, bill.Refund.Seq, r.Rest.To)
 	}
 	return err
+}
+
+// forgets reports whether some of the device's own entries, from a time on, are neither in its log nor sure to be in the table.
+func (d *Device) forgets(t *sales.Table, since protocol.Time) bool {
+	return !d.config.Light && (t.Recorded < d.log.base.Seq || t.Blind != 0 && since <= t.Blind)
 }

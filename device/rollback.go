@@ -17,22 +17,6 @@ func (d *Device) buildOn(f *protocol.Confirmation, tip position) {
 	}
 }
 
-// Trim drops from the log what the history has since taken in. Adopt does so too.
-func (d *Device) Trim() error {
-	recorded := d.recorded()
-	return d.do(func() error {
-		base := d.log.base.Seq
-		if d.trim(recorded); d.log.base.Seq > base {
-			d.noteCore()
-		}
-		return nil
-	})
-}
-
-func (d *Device) recorded() uint64 {
-	return d.find(NewestOnly, func(*protocol.Line) bool { return false }).Recorded
-}
-
 // trim drops no entry beyond recorded, since the device would then know of that payment from nowhere.
 func (d *Device) trim(recorded uint64) {
 	through := min(recorded, d.Confirmed-min(d.Confirmed, uint64(d.config.Recent)))
@@ -50,6 +34,13 @@ func (d *Device) Certificate() *protocol.Certificate {
 		return &f.Certificate
 	}
 	return nil
+}
+
+// Standing returns the encoded confirmation that Certificate is of, or nil. The caller must not change it.
+func (d *Device) Standing() []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.proof
 }
 
 // resumeAfterRollback takes an answer from a ledger that knows less of the device than it once confirmed. In the
@@ -165,22 +156,16 @@ func (s *state) saw(epoch uint32, height uint64) (newer bool) {
 }
 
 // doubtThePast is for a device that learns of an accepted loss. All that the committee told it before may be gone, and the numbers
-// of devices may be given out again. So it asks again about its own spends, paid or refused, and about the receipts that it had as paid.
+// of devices may be given out again. So it asks again about its own spends, paid or refused.
+// The facts in its record share one stamp, its newest. Those in its table have their own.
 func (s *state) doubtThePast() {
 	for seq := range s.log.all() {
-		if s.progress(seq).settled() {
+		if s.progress(seq).Settled() {
 			s.putStray(stray{seq, Saved})
-		}
-	}
-	for _, k := range s.inbox.sorted() {
-		if k.Progress == Confirmed {
-			again := *k
-			again.Progress, again.Why = Pending, ConfirmedBeforeLoss
-			s.inbox.put(&again)
 		}
 	}
 	if s.stall != nil {
 		s.stall.Heard = 0
 	}
-	s.Newest, s.AtHome, s.inbox.forgotten, s.rewrite = 0, false, nil, true
+	s.Newest, s.AtHome, s.rewrite = 0, false, true
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -86,16 +87,19 @@ func (d *Device) SetTerms(t Terms) error {
 // A Till says how a device takes payments, and what it lacks for that.
 type Till struct {
 	Terms Terms
-	InUse bool // it has asked for a payment, or keeps a receipt
+	InUse bool // it has asked for a payment, or been shown a receipt
 	// StoppedSince is the time from which it has yet to hear of barred and lost devices.
 	StoppedSince protocol.Time
 }
 
 // Till returns how the device takes payments.
 func (d *Device) Till() (Till, error) {
-	return get(d, func() (Till, error) {
+	return get(d, func() (till Till, err error) {
 		s := d.ownStall()
-		return Till{Terms: s.Terms, InUse: s.Asked || len(d.inbox.byID) > 0, StoppedSince: max(s.Heard, 1)}, nil
+		if till = (Till{Terms: s.Terms, InUse: s.Asked, StoppedSince: max(s.Heard, 1)}); !s.Asked {
+			err = d.consult(func(t *sales.Table) { till.InUse = t.HasTaken })
+		}
+		return till, err
 	})
 }
 
@@ -150,49 +154,22 @@ func (s *stall) addStopped(day protocol.Time, news *protocol.Stopped) {
 	s.stopped[day] = &protocol.Stopped{Barred: union(known.Barred, news.Barred), Lost: union(known.Lost, news.Lost)}
 }
 
-// risk checks a receipt against the list of stopped devices, and against the terms.
-func (s *state) risk(receipt *protocol.Receipt) (doubt protocol.Code) {
-	terms, payment := s.ownStall().Terms, &receipt.Payment
-	grant := receipt.Grant.Result.Standing
-	age := grant.Lifetime - protocol.Period(grant.Expires-s.ledgerTime())
-	if terms.Nothing || terms.Most > 0 && s.unconfirmedWith(&payment.Entry) > terms.Most || terms.Age > 0 && age > terms.Age+ShowWithin {
-		doubt = OutsideTerms
-	}
-	for _, stopped := range s.ownStall().stopped {
-		if barred := slices.Contains(stopped.Barred, payment.Device); barred && s.stall.outdated() {
-			return protocol.RolledBackGrant
-		} else if barred {
-			return PayerBarred
-		} else if slices.Contains(stopped.Lost, payment.Device) {
-			doubt = PayerLost
-		}
-	}
-	return doubt
-}
-
-// unconfirmedWith adds to a payment the unconfirmed parts of the same bill.
-func (s *state) unconfirmedWith(e *protocol.Entry) protocol.Amount {
-	sum := e.Amount
-	for _, k := range s.inbox.byID {
-		if tillOf(e.Ref) != 0 && FirstRef(k.Ref) == FirstRef(e.Ref) && !k.Progress.settled() {
-			sum += k.Amount
-		}
-	}
-	return sum
-}
-
-// stallOptions returns what an invoice says of the payee: its terms, and its name card.
-func (s *state) stallOptions() (options string) {
+// openStall notes that the device has made a request.
+func (s *state) openStall() {
 	if !s.ownStall().Asked {
 		s.editStall(func(s *stall) { s.Asked = true })
 	}
-	if most := s.stall.Terms.Most; most > 0 || s.stall.Terms.Nothing {
+}
+
+// options returns what an invoice says of the payee: its terms, and its name card.
+func (s *stall) options() (options string) {
+	if most := s.Terms.Most; most > 0 || s.Terms.Nothing {
 		options += "&most=" + most.String()
 	}
-	if age := s.stall.Terms.Age; age > 0 {
+	if age := s.Terms.Age; age > 0 {
 		options += fmt.Sprintf("&age=%d", age/1000)
 	}
-	if card := s.stall.card; len(card) > 0 {
+	if card := s.card; len(card) > 0 {
 		options += "&name=" + base64.RawURLEncoding.EncodeToString(card)
 	}
 	return options

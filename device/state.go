@@ -7,22 +7,26 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// state is all that a device knows. An operation changes it, and notes each
+// state is all that a device knows, besides its table. An operation changes it, and notes each
 // change in unsaved; record.go has the format.
 type state struct {
 	core
 	log     log
-	proof   []byte // the encoded confirmation of Grant, which receipts show; with no grant, the latest
-	inbox   inbox
-	rivals  []*kept
+	proof   []byte              // the encoded confirmation of Grant, which receipts show; with no grant, the latest
 	strays  map[uint64]Progress // by sequence number; see bounce.go
 	notices []Notice
-	answers map[Ticket]*Answer
+	answers map[protocol.Hash]*answer
 	stall   *stall // nil until it needs one
 	turns   *turns // nil until it has had one
 	roster  *protocol.Roster
 
 	latestPaid protocol.Time // the latest date of any single request that it has paid
+
+	usedNames  []int64 // the fingerprints of those that are not Brief
+	namesMoved bool    // the table has some of the answers
+	// tableVersion is the table's Version as the record has it, and reached as this program last saw it.
+	tableVersion, reached uint64
+	old                   *version1 // nil once it is upgraded
 
 	unsaved    []byte // the record that the operation under way will write
 	rewrite    bool   // it has changed more than unsaved says

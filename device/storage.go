@@ -1,6 +1,8 @@
 package device
 
-// Storage is a durable list of records, which holds all that a device knows.
+import "ferrowmere.coop/tallyline/device/ordered"
+
+// Storage is a durable list of records, which holds a device's key, log and grant.
 // Several handles (processes, browser tabs) may share one list.
 //
 // The durability contract, on which "saved" and "never forks" both rest:
@@ -33,9 +35,24 @@ type Stamped interface {
 	Stamp() int64
 }
 
-// A Shelved Storage has more lists beside its own, for what a device must keep but seldom reads.
-// A device whose storage has none keeps all that in its record, and so in memory.
-type Shelved interface {
-	// Shelf returns a new handle on the list with a name. A device asks for one, and uses it, only while its own list is locked.
-	Shelf(name string) Storage
+// A Home is all that a device stores.
+type Home interface {
+	Storage
+	// Store returns the store of the device's table. The device uses it only while its list is locked.
+	Store() ordered.Store
+}
+
+// An Upgradable Home may have the further lists of the first format, which the device moves into its table.
+// They are "account", "statement", "names", "notes" and "dates", and others whose names start so or with "shelf-".
+type Upgradable interface {
+	// OldList returns the records of one, or none if there is no such list.
+	OldList(name string) ([][]byte, error)
+	// DropOldLists deletes them all, if it can. It is called whenever a device that needs them no more is opened.
+	DropOldLists()
+}
+
+// A Mendable Home can replace a store that is damaged.
+type Mendable interface {
+	// Mend has an empty store filled, and then puts it in the place of the other, wholly or not at all.
+	Mend(fill func(ordered.Store) error) error
 }

@@ -3,7 +3,9 @@ package device
 import (
 	"cmp"
 	"crypto/rand"
+	"math"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -181,13 +183,20 @@ func (d *Device) GiveBack(advice *protocol.Standing) (protocol.Amount, error) {
 // and that of a device that is lost. It cuts one that is above its cap. It fails with RestoredCopy if the ledger
 // has entries that this log does not.
 func (d *Device) Adopt(f *protocol.Confirmation) (Status, error) {
-	recorded := d.recorded()
 	return get(d, func() (Status, error) {
-		err := d.adopt(f, recorded)
-		if d.Life&dropped != 0 {
-			err = ErrDropped
+		recorded, waiting := uint64(math.MaxUint64), 0
+		if !d.config.Light {
+			if err := d.consult(func(t *sales.Table) { recorded = t.Recorded }); err != nil {
+				return Status{}, err
+			}
 		}
-		return d.status(), err
+		if err := d.adopt(f, recorded); d.Life&dropped != 0 {
+			return Status{}, ErrDropped
+		} else if err != nil {
+			return Status{}, err
+		}
+		err := d.consult(func(t *sales.Table) { t.Tidy(); waiting = t.Waiting })
+		return d.status(waiting), err
 	})
 }
 
@@ -227,8 +236,6 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	d.saw(f.Outcome.Epoch, f.Outcome.Height)
 	if f.Outcome.Time > d.Heard.Time {
 		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall, Exact: d.Clock.Up.Boot != 0 && d.config.Awake == nil}
-		d.inbox.forgetOld(d.Heard.Time, d.isUntold)
-		d.shelveParts(d.Heard.Time)
 	}
 	if s.Request > d.LastRequest { // only another copy of this device can have made that request
 		_ = d.stop(copied)
@@ -248,7 +255,11 @@ func (d *Device) updateGrant(f *protocol.Confirmation, tip position) {
 	case d.Grant.Request == 0 && s.Granted <= d.Released, s.Granted < d.Grant.Request: // the answer's grant has since been given up, or renewed
 	case isOver(f), d.Life&lost != 0 && s.Allowance > 0: // after an accepted loss, the ledger may not know that it has retired
 		if left := d.Grant.left(d.log.end); left > 0 && d.Life == inUse {
-			d.notify(Notice{Kind: GaveBack, Why: f.Result.Code, Amount: left})
+			why := f.Result.Code
+			if s.Why == protocol.ForClosing {
+				why = protocol.Closed
+			}
+			d.notify(Notice{Kind: GaveBack, Why: why, Amount: left})
 		}
 		d.surrender()
 	default:

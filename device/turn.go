@@ -1,36 +1,45 @@
 package device
 
-import "ferrowmere.coop/tallyline/protocol"
+import (
+	"cmp"
 
-// turns are a device's two Turns, and the view at which either last changed. A turn dates from when the device
-// heard of it, which the ledger does not know. So they are in its record, and not only in its History.
-type turns struct {
-	Takes, Refunds Turn
-	Height         uint64
-	Time           protocol.Time
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Turn is the time for which a device has had the payments that name no device. The zero Turn has not begun.
+type Turn struct {
+	Begun bool `json:"begun,omitzero"`
+	// Since is a certified time by which the devices that came before it were gone, or 0 if there were none.
+	Since protocol.Time `json:"since,omitzero"`
 }
 
-// KeepTurns takes in a certified view of the device's account, and returns the turns for its History's Role.
-func (d *Device) KeepTurns(view *protocol.AccountView) (takes, refunds Turn, err error) {
-	kept, err := get(d, func() (turns, error) {
-		var old turns
-		if d.turns != nil {
-			old = *d.turns
-		}
-		now := turns{
-			Takes:   turnOf(d.Device, view, old.Takes, func(protocol.DeviceView) bool { return true }),
-			Refunds: turnOf(d.Device, view, old.Refunds, func(v protocol.DeviceView) bool { return !v.ReceiveOnly }),
-			Height:  view.Height, Time: view.Time,
-		}
-		late := view.Height < old.Height && view.Time <= old.Time // after a rollback, the newer view may have the lower height
-		if late || now.Takes == old.Takes && now.Refunds == old.Refunds {
-			return old, nil
-		}
+func (t Turn) covers(at protocol.Time) bool { return t.Begun && at >= t.Since }
+
+// turns are a device's two Turns, and the view at which either last changed. Devices cannot talk to each other, so the
+// rule must not change while they are apart: it goes by their age, and a device takes over only from one that is gone.
+// A turn dates from when the device heard of it, which the ledger does not know.
+type turns struct {
+	Takes   Turn // as the oldest device in use, it calls good the receipts that name none
+	Refunds Turn // as the oldest in use that can pay, it refunds those, and what receive-only devices took
+	Height  uint64
+	Time    protocol.Time
+}
+
+func (s *state) ownTurns() *turns { return cmp.Or(s.turns, &turns{}) }
+
+// keepTurns takes in a certified view of the device's account.
+func (d *Device) keepTurns(view *protocol.AccountView) {
+	old := d.ownTurns()
+	now := turns{
+		Takes:   turnOf(d.Device, view, old.Takes, func(protocol.DeviceView) bool { return true }),
+		Refunds: turnOf(d.Device, view, old.Refunds, func(v protocol.DeviceView) bool { return !v.ReceiveOnly }),
+		Height:  view.Height, Time: view.Time,
+	}
+	late := view.Height < old.Height && view.Time <= old.Time // after a rollback, the newer view may have the lower height
+	if !late && (now.Takes != old.Takes || now.Refunds != old.Refunds) {
 		d.turns = &now
 		d.unsaved = d.turns.appendPart(d.unsaved)
-		return now, nil
-	})
-	return kept.Takes, kept.Refunds, err
+	}
 }
 
 // turnOf says whether a device is the oldest in use among those that are fit, given what it was at the last view.
@@ -56,4 +65,29 @@ func (t *turns) appendPart(b []byte) []byte {
 		return b
 	}
 	return appendPart(b, partTurns, t)
+}
+
+// hasTurn reports whether a payment that names no device, and was made under a grant of some time, falls in one of the device's turns.
+// A device that was reported lost may not have heard. So each holds its turn on a lease, and the next waits until that has run out.
+func (d *Device) hasTurn(turn Turn, grantedAt protocol.Time, view *protocol.AccountView) bool {
+	if view == nil || grantedAt >= max(d.ownTurns().Time, d.Heard.Time).Add(protocol.TurnLease) {
+		return false
+	}
+	for _, older := range view.Devices {
+		if older.Lost && older.Device < d.Device && turn.Since != 0 && grantedAt < cmp.Or(older.TurnEnds, turn.Since.Add(protocol.TurnLease)) {
+			return false
+		}
+	}
+	return turn.covers(grantedAt)
+}
+
+// Resign gives up the device's turns until it next reads its account. It must, before it reports itself lost, since its successor then does not wait.
+func (d *Device) Resign() error {
+	return d.do(func() error {
+		if d.turns != nil {
+			d.turns = &turns{Height: d.turns.Height, Time: d.turns.Time}
+			d.unsaved = d.turns.appendPart(d.unsaved)
+		}
+		return nil
+	})
 }

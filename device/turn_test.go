@@ -25,9 +25,9 @@ func TestATurnKeepsItsDateUntilARollbackUndoesTheLoss(t *testing.T) {
 		{"it is lost again", 13, 500, true, Turn{true, 500}},
 	} {
 		devices := []protocol.DeviceView{{Device: till.Identity().Device - 1, Lost: step.lost}, {Device: till.Identity().Device}}
-		takes, refunds, err := till.KeepTurns(&protocol.AccountView{Height: step.height, Time: step.at, Devices: devices})
+		err := till.KeepAccount(&protocol.AccountView{Height: step.height, Time: step.at, Devices: devices})
 		require.NoError(t, err)
-		require.Equal(t, []Turn{step.want, step.want}, []Turn{takes, refunds}, step.what)
+		require.Equal(t, []Turn{step.want, step.want}, []Turn{till.ownTurns().Takes, till.ownTurns().Refunds}, step.what)
 		till.restart()
 		require.NoError(t, till.compact())
 		till.restart()

@@ -130,7 +130,7 @@ func TestAClockThatIsWrongAroundARebootAndIsPutRightCostsAGrantNothing(t *testin
 }
 
 func TestADeviceOnLinuxOrMacOSReadsTheMachinesUptime(t *testing.T) {
-	d := fixture.Must(newDevice(new(Memory), Config{Light: true}))
+	d := newDevice(new(Memory), Config{Light: true})
 	first := d.config.Uptime()
 	time.Sleep(5 * time.Millisecond)
 	passed, timed := d.config.Uptime().after(first)

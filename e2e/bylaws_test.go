@@ -56,7 +56,7 @@ func TestPeriodsAndTheSecretChangeWhileAPhoneIsAway(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("farm", "100.00", "phone")
 	shop := w.member("shop", "100.00", "till")
-	w.says(w.text("periods change STEWARD --grant-lifetime 48h --advance-percent 0"), "let new grants last 2 days; cap advances at 0%")
+	w.says(w.text("periods change STEWARD --grant-lifetime 48h --advance-percent 0"), "let a device pay for 2 days after each top-up; cap advances at 0%")
 	w.do("secret change STEWARD")
 	w.says(w.refused("node_not_ready", "rules change STEWARD --to 99").Message, "does not support those rules")
 
@@ -78,7 +78,7 @@ func TestPeriodsAndTheSecretChangeWhileAPhoneIsAway(t *testing.T) {
 	node("vouch", "--dir", w.Nodes[1].Dir, w.path("card.json"))
 	w.do("committee change STEWARD --remove node0 --add card.json")
 	w.waitReady(w.Nodes[1:])
-	w.says(node("status", "--charter", w.CharterFile()), "BUILD", "RULES", "version 1 of the rules")
+	w.says(node("status", "--charter", w.CharterFile()), "BUILD", "RULES", "version 2 of the rules")
 	w.Nodes[1].Kill()
 	w.do("sync --device phone")
 	w.do("receive --device till %s", w.do("pay --device phone %s 2.00", shop).Receipt)

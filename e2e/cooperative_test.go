@@ -34,6 +34,9 @@ func TestDuesPayForALeaversDebtAndForACheatedPayee(t *testing.T) {
 	w.says(w.text("cooperative make-good STEWARD %s 3.00 %s --json", victim, spend), `"repeated":true`)
 	w.refused("not_owed", "cooperative make-good STEWARD %s 2.00 %s", victim, spend)
 
+	w.refused("not_owed", "cooperative make-good STEWARD --from %s %s 3.00 %s", ada, victim, spend)
+	w.refused("unknown_device", "cooperative make-good STEWARD --from %s %s 3.00 %s", shop, victim, spend)
+
 	w.refused("not_closed", "account write-off STEWARD %s 1.00 --ref debt", ada)
 	w.do("account close STEWARD %s", ada)
 	w.says(w.text("balance CHARTER --recovery ada.key"), "closed the account")
@@ -138,4 +141,58 @@ func TestLong_ALeaversExpiredGrantComesBackAndIsPaidOut(t *testing.T) {
 		return w.balance("leaver").Escrow == 0
 	})
 	w.do("cooperative pay STEWARD %s 60.00 --ref estate --from %s", heir, leaver)
+}
+
+func TestAPayOutUnderAUsedReferenceIsWarnedOfAndShownAsNotPaid(t *testing.T) {
+	w := twoOfThree(t)
+	mill := w.do("account open STEWARD --key ada.key --name mill --limit 100 --recovery mill.key").Account
+	farm := w.do("account open STEWARD --key ada.key --name farm --limit 0 --recovery farm.key").Account
+	w.do("device add CHARTER --recovery mill.key --device till")
+	w.do("sync --device till")
+	w.do("pay --device till 10000022 5.00")
+	w.do("sync --device till")
+	w.says(w.text("cooperative pay STEWARD --key ada.key %s 2.00 --ref rent", mill), "Done: pay 2.00")
+
+	warnings := func(payee, amount, ref string) (proposal, text string) {
+		proposal = w.do("cooperative pay STEWARD %s %s --ref %s --propose", payee, amount, ref).Proposal
+		_, text, _ = strings.Cut(w.text("order list STEWARD %s", proposal), "WARNING")
+		return proposal, text
+	}
+	same, text := warnings(mill, "2.00", "rent")
+	w.says(text, "This order will move no money")
+	_, text = warnings(mill, "2.50", "rent")
+	w.says(text, "This order will be refused")
+	_, text = warnings(mill, "2.00", "rent-2")
+	w.equal("the warning for a new reference", text, "")
+	_, text = warnings(farm, "2.00", "rent")
+	w.equal("the warning for another payee", text, "")
+
+	w.says(w.text("order approve CHARTER --key ada.key %s", same), ": not paid again")
+	w.says(w.text("cooperative pay STEWARD --key ada.key %s 2.00 --ref rent", mill), "Not paid again: pay 2.00")
+	w.equal("the payee's balance", w.balance("mill").Balance, -3_00)
+}
+
+func TestALeaverPaysNothingAfterItsNextSyncAndIsReportedUntilSettled(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	ada, shop := w.member("ada", "300.00", "phone"), w.member("shop", "100.00", "till")
+	w.do("sync --device phone --want 300.00")
+	w.do("pay --device phone %s 8.00", shop)
+	w.do("sync --device phone")
+	w.says(w.text("account close STEWARD %s", ada), "The account owes 8.00", "can still pay up to 292.00 until they sync")
+	w.says(w.text("balance CHARTER --recovery ada.key"), "Credit limit              0.00", "Still out above it      300.00")
+	w.says(w.text("account list STEWARD %s", ada), "-8.00        0.00", "300.00 more is still out")
+	w.says(strings.Join(strings.Fields(w.text("overview STEWARD")), " "), "Credit limits 100.00 still out above that 300.00")
+
+	w.equal("what the leaver can pay after a sync", w.do("sync --device phone").Remaining, 0)
+	w.refused("over_grant", "pay --device phone %s 250.00", shop)
+	w.says(w.text("notices --device phone"), "gave 292.00 back to the account: the stewards have closed the account")
+	w.equal("its escrow", w.balance("ada").Escrow, 0)
+
+	w.says(w.text("account close STEWARD %s", shop), "has 8.00 left over")
+	w.says(w.text("report STEWARD closed"), "2 accounts. Owes: 8.00 in all")
+	w.do("sync --device till")
+	w.do("cooperative pay STEWARD --from %s 10000022 8.00 --ref leaving", shop)
+	w.do("account write-off STEWARD %s 8.00 --ref debt", ada)
+	w.says(w.text("report STEWARD closed"), "0 accounts")
+	w.says(w.text("report STEWARD trade --csv"), "month,payments,net_sales,sales,refunds,dues,paid_out,written_off,made_good", ",1,8.00,8.00,0.00,0.00,0.00,8.00,0.00")
 }

@@ -9,11 +9,13 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"ferrowmere.coop/tallyline/client/storage"
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
 func TestPayFetchesWhatItLacksOnlyWhenAskedAndNeedsNoSignalForWhatFits(t *testing.T) {
@@ -124,7 +126,7 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	last := w.do("pay --device phone %s 20.00", rest).Receipt
 	w.says(w.text("receive --device till %s --request %s", last, request), "90.00 of 90.00, in 3 parts")
 
-	w.write("tablet/history/account/log", "{")
+	w.write("tablet/sales.db", "{")
 	w.refused("over_grant", "pay --device tablet %s 1.00", w.balance("shop").Account)
 	w.do("sync --device till --hand-in")
 	w.equal("the shop's balance", w.balance("shop").Balance, 90_00)
@@ -172,7 +174,7 @@ func TestTheRecoveryKeyReplacesDeadDevicesAndBalanceSaysWhatIsTiedUp(t *testing.
 	w.refused("unknown_device", add+"new --replace %d --replace 4000000", ids[0])
 	w.do(add+"new --replace %d --replace %d", ids[1], ids[2])
 	w.equal("the devices", w.devicesOf("farm"), "Phone Phone 4 Phone 5 new*")
-	w.says(w.text("balance --device new"), "30.00 is tied up", "if it ever syncs", "reserve has nothing to lend")
+	w.says(w.text("balance --device new"), "30.00 is tied up", "if it ever syncs", "cooperative has nothing to lend")
 
 	w.do(add + "newer --replace all")
 	w.equal("the devices", w.devicesOf("farm"), "newer*")
@@ -247,12 +249,23 @@ func TestAReferenceThatDoesNotFitBesideItsTillIsRefusedAndNotCut(t *testing.T) {
 func TestPaymentsSaysWhenTheNewestMayBeMissing(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")
-	warns := func() bool { return strings.Contains(w.text("payments --device till"), "Partly synced") }
+	warns := func() bool { return strings.Contains(w.text("payments --device till"), "History incomplete") }
 	w.equal("it warns after a whole sync", warns(), false)
-	statement := storage.NewValue[map[string]any](folder.History(w.path("till"))("statement"))
-	w.check(statement.Set(func(s *map[string]any) { *s = map[string]any{"behind": protocol.Time(1)} })) // as a sync in a rush leaves it
+	d := fixture.Must(device.Open(folder.Open(w.path("till")), device.Config{Roster: w.Roster}))
+	w.check(d.Keep(nil, func(t *sales.Table) { t.Behind = 1 })) // as a sync in a rush leaves it
 	w.equal("it warns while it is behind", warns(), true)
 	w.says(w.text("payments --device till --json"), `"behind"`)
 	w.do("sync --device till --hand-in")
 	w.equal("it warns after the sync that it advised", warns(), false)
+}
+
+func TestCreditOnALostDeviceIsGivenAsTheCause(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "old")
+	w.do("device lost CHARTER --recovery farm.key %d", w.do("sync --device old --want 100.00").Device)
+	w.do("device add CHARTER --recovery farm.key --device new")
+	w.says(w.text("sync --device new"), "No refill: 100.00 is tied up")
+	w.says(w.refused("over_grant", "pay --device new %s 5.00", w.member("shop", "0")).Message, "it needs credit that is tied up")
+	w.try("sync --device old")
+	w.says(w.text("payments --device old"), "no longer told")
 }

@@ -23,9 +23,9 @@ import (
 
 // notRules are the constants that no outcome depends on. Any other is frozen.
 var notRules = strings.Fields(`
-	ledger.CheckpointVersion ledger.streamBuffer ledger.maxRowBytes ledger.pageSize ledger.pastBlocks ledger.pastRows ledger.pastBalances
+	ledger.CheckpointVersion ledger.streamBuffer ledger.maxRowBytes ledger.pageSize ledger.newestPage ledger.pastBlocks ledger.pastRows ledger.pastBalances
 	ledger.maxScan ledger.maxPageRows ledger.Changes ledger.Bars ledger.Repeats ledger.Retries
-	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent
+	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent protocol.groupMarks
 	protocol.MaxPage protocol.MaxAnswerBytes protocol.MaxUpdateSpends protocol.MaxHandIns`)
 
 // tables are the variables that are rules too. Of a row with several columns, only the first is.
@@ -41,9 +41,6 @@ func TestFrozenConstantsKeepTheirValues(t *testing.T) {
 	}
 	lines = append(lines, fmt.Sprint("the quorum of seven = ", seven.Quorum()), "")
 	path := filepath.Join(frozenDir, "constants.txt")
-	if *remake {
-		require.NoError(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o644))
-	}
 	require.Equal(t, string(fixture.Must(os.ReadFile(path))), strings.Join(lines, "\n"), "see testdata/frozen/README.md")
 }
 

@@ -21,18 +21,23 @@ import (
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
-// remakeFrozen writes testdata/frozen. Years of history go straight into a node's store, signed with the keys of its
-// whole committee. Then the real node runs on it, alone, and real commands use the device, so that all their files are there.
-func remakeFrozen(w *world) {
+// playStory writes years of history under the newest rules straight into a node's store, signed with the keys of its whole committee.
+func playStory(w *world) *history {
 	var err error
 	w.Committee, err = local.Create(local.Spec{Dir: w.TempDir(), Binary: testbin.Path(w, "tallyline-node"), Nodes: 4, Amend: func(charter *p.Charter) {
 		charter.Founded = p.TimeOf(time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC))
 		charter.ClaimWindow /= 2 // so that mixing up the two periods shows
 	}})
 	w.check(err)
-	defer w.Close()
+	w.Cleanup(func() { w.Close() })
 	h := newHistory(w)
 	h.play()
+	return h
+}
+
+// freezeNodeAndDevice runs the real node on the story, alone, and real commands on a device, so that all their files are there.
+func freezeNodeAndDevice(w *world, dir string) {
+	h := playStory(w)
 	owner, customer, regular := h.open(100_00, 1), h.open(100_00, 1), h.open(100_00, 1)
 	h.leaveAlone()
 	h.makeDevice("device", owner)
@@ -53,14 +58,13 @@ func remakeFrozen(w *world) {
 
 	w.check(os.Remove(node.LogFile()))
 	for name, from := range map[string]string{"node": node.Dir, "device": w.path("device")} {
-		w.check(os.RemoveAll(filepath.Join(frozenDir, name)))
-		w.check(os.CopyFS(filepath.Join(frozenDir, name), os.DirFS(from)))
+		w.check(os.CopyFS(filepath.Join(dir, name), os.DirFS(from)))
 	}
-	w.check(home.WriteJSON(filepath.Join(frozenDir, "audit.json"), w.audit(testbin.Path(w, "tallyline-node"), node.Dir)))
+	w.check(home.WriteJSON(filepath.Join(dir, "audit.json"), w.audit(testbin.Path(w, "tallyline-node"), node.Dir)))
 }
 
-// remakeExport freezes the books of a ledger of its own, since the long history's would take 700 KB.
-func remakeExport(w *world) {
+// freezeExport freezes the books of a ledger of its own, since the long history's would take 700 KB.
+func freezeExport(w *world, dir string) {
 	w.Committee = fixture.Must(start(local.Spec{Dir: w.TempDir(), Binary: testbin.Path(w, "tallyline-node"), Nodes: 4}))
 	defer w.Close()
 	w.member("farm", "100.00", "phone")
@@ -71,8 +75,7 @@ func remakeExport(w *world) {
 	w.check(os.Mkdir(w.path("export"), 0o700))
 	w.do("export STEWARD export/books.journal")
 	w.write("export/charter.json", string(fixture.Must(os.ReadFile(w.CharterFile()))))
-	w.check(os.RemoveAll(filepath.Join(frozenDir, "export")))
-	w.check(os.CopyFS(filepath.Join(frozenDir, "export"), os.DirFS(w.path("export"))))
+	w.check(os.CopyFS(filepath.Join(dir, "export"), os.DirFS(w.path("export"))))
 }
 
 // A history is a ledger whose blocks go into node 0's store, on a clock of its own.

@@ -32,6 +32,7 @@ func (h *history) play() {
 	h.rush(shop)
 	h.cooperative()
 	h.inbox()
+	h.vacantNumbers()
 	h.checkpoint()
 	h.payments(shop) // for a node to replay after the checkpoint
 }
@@ -245,6 +246,24 @@ func (h *history) advances(shop p.AccountID) {
 	n.phones[0].release(0)
 }
 
+// vacantNumbers has an accepted loss skip numbers, and gives an account and a device theirs back.
+func (h *history) vacantNumbers() {
+	last := h.open(100_00, 1)
+	standing := &p.Standing{Account: last.id + 1, Device: last.phones[0].Device + 1, Key: fixture.Public("lost phone")}
+	lost := p.Confirmation{Result: p.Result{Standing: standing}}
+	lost.Outcome = p.Outcome{Height: 1, Results: lost.Result.Leaf()}
+	for i, n := range h.Nodes[:h.Roster.Committee().Quorum()] {
+		lost.Votes = append(lost.Votes, p.Vote{Node: i, Signature: lost.Outcome.Sign(h.Roster.Ledger, n.Key)})
+	}
+	last.phones[0].sync(p.OK, 50_00)
+	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Archives: []int{0, 1, 2}, Plan: new(p.Plan)})
+	h.pass(time.Second)
+	last.phones[0].pay(standing.Account, 1_00, 1)
+	last.phones[0].sync(p.OK, 50_00)
+	h.order(p.OK, p.Action{Kind: p.ReopenAccount, Account: standing.Account, Name: "lost", Amount: 10_00, Key: fixture.Public("lost")})
+	h.order(p.OK, p.Action{Kind: p.RegainDevice, Account: standing.Account, Device: standing.Device, Key: standing.Key, Standing: lost.Encode()}, fixture.Key("lost"))
+}
+
 // handovers ends epochs in every way, while a receipt from before them is still to be handed in.
 func (h *history) handovers(shop p.AccountID) {
 	d := h.open(100_00, 1).phones[0]
@@ -255,6 +274,7 @@ func (h *history) handovers(shop p.AccountID) {
 	h.order(p.OK, p.Action{Kind: p.ChangeCommittee, Committee: stale})
 	h.order(p.BadCommittee, p.Action{Kind: p.ChangeCommittee, Committee: stale})
 	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Handover: h.coop.HandoversSince(0)[0].Encode()})
+	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Plan: &p.Plan{Base: p.Base{Height: 1, Time: 1, Outcome: p.Hash{1}, Ends: true}, Rank: 1, Tickets: []p.ShortHash{{1}}}})
 	beforeLoss := h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.DismissClerk}, h.now.Add(p.MaxOrderLife))
 	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Archives: []int{0, 1, 2}, Lead: 1000})
 	h.expect(p.Superseded, beforeLoss)
@@ -411,7 +431,8 @@ func (h *history) cooperative() {
 	d := leaver.phones[0]
 	h.order(p.OK, p.Action{Kind: p.SetLimits, Limits: []p.NewLimit{{Account: leaver.id, Limit: 90_00}, {Account: seller.id, Limit: 5_00}}})
 	d.sync(p.OK, 89_00)
-	h.order(p.OK, p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 2_00, Share: 150}, AtOnce: true})
+	h.order(p.OK, p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 2_00, Share: 150}})
+	h.order(p.OK, p.Action{Kind: p.ChargeDues, Amount: 2_00})
 	twin := d.backup()
 	d.pay(seller.id, 1_01, 20)
 	d.Add(p.Entry{To: seller.id, Amount: 5_00, Refund: p.SpendID{Device: 1, Seq: 1}})
@@ -455,6 +476,8 @@ func (h *history) cooperative() {
 	h.order(p.AlreadyConfirmed, makeGood)
 	makeGood.Displaced = true
 	h.order(p.OK, makeGood)
+	h.order(p.UnknownDevice, p.Action{Kind: p.ChargePayer, Account: seller.id, To: owing.id, Amount: 1, Spend: makeGood.Spend})
+	h.order(p.OK, p.Action{Kind: p.ChargePayer, Account: owing.id, To: seller.id, Amount: 1, Spend: p.SpendID{Device: drowned.Device, Seq: 2}})
 
 	// The seller leaves with money, and comes back owing nothing for the month between.
 	payOut := p.Action{Kind: p.PayOut, Account: seller.id, To: leaver.id, Amount: 1_00}

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
@@ -34,14 +36,15 @@ import (
 // frozenDir has a README, which says what to do when one of these tests fails.
 const frozenDir = "../testdata/frozen"
 
-// -remake lets a format change before the first release. It is off since new files prove nothing about old ones. Turn
-// it on only for a deliberate change. It has no gain to measure; journal/frozen-data.md says what the files guard.
-var remake = flag.Bool("remake", false, "make testdata/frozen again; never after the first release")
+// -freeze is for the release of a new version. It is off since new files prove nothing about old ones.
+// It has no gain to measure; journal/frozen-data.md says what the files guard.
+var freeze = flag.String("freeze", "", "freeze this build's data in a `folder` that does not exist yet")
 
-func TestFrozenRemake(t *testing.T) {
-	if *remake { // The other tests are parallel, so they wait for this one.
-		remakeFrozen(&world{T: t, work: t.TempDir()})
-		remakeExport(&world{T: t, work: t.TempDir()})
+func TestFreezeANewVersion(t *testing.T) {
+	if *freeze != "" {
+		require.NoError(t, os.Mkdir(*freeze, 0o755))
+		freezeNodeAndDevice(&world{T: t, work: t.TempDir()}, *freeze)
+		freezeExport(&world{T: t, work: t.TempDir()}, *freeze)
 	}
 }
 
@@ -65,6 +68,12 @@ func frozenFindings() (want store.Findings) {
 	return want
 }
 
+// unindexed is what an audit finds before the node has built its index again, since the frozen one is in an older format.
+func unindexed(found store.Findings) store.Findings {
+	found.Indexed = 0
+	return found
+}
+
 // audit has a build of the node replay a folder.
 func (w *world) audit(binary, dir string) (found store.Findings) {
 	w.Helper()
@@ -86,16 +95,17 @@ func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
 	if err != nil {
 		t.Fatalf("%v\nThis build cannot replay what an earlier one wrote. See testdata/frozen/README.md.", err)
 	}
-	w.equal("from block 1", found, want)
+	w.equal("from block 1", found, unindexed(want))
 
 	stored := openStore(node)
-	defer stored.Close()
 	replayed := uint64(0)
 	loaded, err := stored.Load(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }})
 	w.check(err)
-	w.equal("from the checkpoint", loaded.OutcomeHash(), want.Outcome)
-	w.equal("some blocks, but not all, follow the checkpoint", 0 < replayed && replayed < want.Height, true)
-	w.equal("the index must be built again", stored.Reindexing(), false)
+	w.equal("as a node loads it", loaded.OutcomeHash(), want.Outcome)
+	w.equal("blocks replayed, since the checkpoint's format is an older one", replayed, want.Height)
+	w.check(stored.Reindex(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers}))
+	w.check(stored.Close())
+	w.equal("with the index built again", fixture.Must(store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, roster.BlockVerifier)), want)
 }
 
 func TestFrozenExportStillVerifies(t *testing.T) {
@@ -106,7 +116,8 @@ func TestFrozenExportStillVerifies(t *testing.T) {
 }
 
 // The kinds are taken from the code, so a new one fails this test until the story has it.
-func TestFrozenArchiveHasEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
+// What a released version had, and the newest lacks, is in the frozen archive.
+func TestFrozenArchiveAndStoryHaveEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
 	t.Parallel()
 	w := &world{T: t, work: t.TempDir()}
 	has := map[string]bool{}
@@ -122,13 +133,16 @@ func TestFrozenArchiveHasEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
 		has["order "+string(spec.Kind)] = false
 	}
 	has["handover"], has["rush"], has["stretch"] = false, false, false
-	has["Entry.Extension"] = protocol.NewestRules == 1 // which has none
+	has["Entry.Extension"] = true // No version has one.
 
 	w.noteKinds(has, w.thaw())
+	h := playStory(w)
+	h.leaveAlone()
+	w.noteKinds(has, w.Nodes[0].Home)
 	delete(has, "Command.Recall") // It changes nothing, so no archive keeps it. The vectors have one.
 	for kind, found := range has {
 		if !found {
-			t.Errorf("the frozen archive has no %s; see testdata/frozen/README.md", kind)
+			t.Errorf("neither the frozen archive nor the story has %s; see testdata/frozen/README.md", kind)
 		}
 	}
 }
@@ -192,7 +206,7 @@ func (w *world) startNode(node *local.Node) {
 func (w *world) runFrozen(binary string, port int) {
 	w.Committee = new(local.Committee) // no command here names a charter or a steward
 	node := &local.Node{Home: w.thaw(), Command: []string{binary, "run"}}
-	w.equal("the audit", w.audit(binary, node.Dir), frozenFindings())
+	w.equal("the audit", w.audit(binary, node.Dir), unindexed(frozenFindings()))
 	stored := openStore(node.Home)
 	frozenAt := stored.LatestCertificate().Outcome.Time
 	w.check(stored.Close())
@@ -206,7 +220,11 @@ func (w *world) runFrozen(binary string, port int) {
 	// Its clock stands still until it has paid, or its grant would have expired.
 	now := frozenAt.Std
 	config := device.Config{Roster: fixture.Must(node.Roster()), Recent: 10, Now: func() time.Time { return now() }, Light: true}
-	d := fixture.Must(device.Open(struct{ device.Storage }{folder.Open(w.path("device"))}, config))
+	home := folder.Open(w.path("device"))
+	d := fixture.Must(device.Open(struct {
+		device.Home
+		device.Upgradable
+	}{home, home}, config))
 	account := d.Identity().Account
 	_, err := d.Pay(device.Bill{To: account + 1, Amount: 8_00})
 	w.check(err)

@@ -5,34 +5,32 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
-	"ferrowmere.coop/tallyline/client/storage"
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// addBusyDays puts old sales into a device's history, 20,000 to the day, in pages as Fill writes them.
+// addBusyDays gives a device the news of some days, with 20,000 sales in each, and all within its window.
 func (w *world) addBusyDays(dir, account string, days int) {
-	list, older, to := folder.History(w.path(dir)), []map[string]any{}, fixture.Must(protocol.ParseAccount(account))
+	d, to := fixture.Must(device.Open(folder.Open(w.path(dir)), device.Config{Roster: w.Roster})), fixture.Must(protocol.ParseAccount(account))
+	now, top := time.Now(), fixture.Must(d.Statement()).Top
 	for page := 1; page <= 10*days; page++ {
 		lines := make([]protocol.Line, protocol.MaxPage)
 		for i := range lines {
-			n := page*len(lines) + i
+			n := (page+1)*len(lines) - i
 			lines[i] = protocol.Line{
 				Kind: protocol.MovedBySpend, From: protocol.AccountID(n), To: to, Amount: 12_50, Device: protocol.DeviceID(n), Seq: 1,
-				Time: 1, Ref: fmt.Sprintf("till-1-%09d/12.50", n), Height: 1, Confirmed: 1,
+				Time: now.Unix(), Ref: fmt.Sprintf("till-999999-%09d/12.50", n), Height: top + uint64(page), Confirmed: protocol.TimeOf(now),
 			}
 		}
-		w.check(storage.NewValue[[]protocol.Line](list(fmt.Sprint("statement-", page))).Set(func(kept *[]protocol.Line) { *kept = lines }))
-		older = append(older, map[string]any{"number": page, "latest": 1})
+		w.check(d.Keep(nil, func(t *sales.Table) { t.KeepNews(sales.News{Page: sales.Page{Lines: lines}}) }))
 	}
-	w.check(storage.NewValue[map[string]any](list("statement")).Set(func(s *map[string]any) {
-		*s = map[string]any{"lines": []protocol.Line{}, "older": older, "pages": len(older)}
-	}))
 }
 
-// `payments` and `refund` each search the account's whole history, and `receive` all of it since the request.
 func TestLong_ABusyTillsCommandsDoNotHoldItsWholeHistoryInMemory(t *testing.T) {
 	w := sharedWorld(t)
 	shop := w.member("shop", "100.00", "till")

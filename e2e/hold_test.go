@@ -19,7 +19,7 @@ func TestLong_LostDevicesHoldIsAdvancedAndRepaidAndItsSpendsAreStillConfirmed(t 
 
 	w.eventually("the hold", func() bool { return w.balance("farm").Held == 100_00 })
 	w.refused("grant_expired", "pay --device lost %s 1.00", shop)
-	w.says(w.text("balance --device spare"), "100.00  held since", "100.00 is tied up", "reserve has nothing to lend")
+	w.says(w.text("balance --device spare"), "100.00  held since", "100.00 is tied up", "cooperative has nothing to lend")
 	w.equal("held, in the stewards' overview", w.do("overview STEWARD").Held, 100_00)
 
 	w.eventually("the claim window to end", func() bool { return strings.Contains(w.text("balance --device spare"), "claim window is over") })

@@ -325,3 +325,13 @@ func TestALaterStewardWhoIsOfflineIsToldWhichFileToCopy(t *testing.T) {
 	w.write("charter.json.handovers", string(fixture.Must(os.ReadFile(w.CharterFile()+".handovers"))))
 	w.do(sign)
 }
+
+func TestAProposalIsDeclinedOnceTooFewAreLeftToSignIt(t *testing.T) {
+	w := twoOfThree(t)
+	proposal := w.do("reserve fund STEWARD 500 --propose").Proposal
+	w.says(w.text("order decline CHARTER --key ada.key %s", proposal), ": waiting", "Declined by ada.")
+	w.says(w.text("order decline CHARTER --key ben.key %s", proposal), ": declined", "Declined by ada, ben.")
+	w.refused("not_allowed", "order approve STEWARD %s", proposal)
+	again := w.do("reserve fund STEWARD 500 --propose").Proposal
+	w.says(w.text("order approve CHARTER --key ada.key %s", again), ": done")
+}

@@ -5,8 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"testing"
-
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 func TestStoppedDeviceGetsNoRefillButKeepsItsGrantAndHasItsSpendsConfirmed(t *testing.T) {
@@ -150,9 +148,12 @@ func TestWantIsRememberedUntilItIsChanged(t *testing.T) {
 
 func TestCappedDeviceCarriesNoMore(t *testing.T) {
 	w := sharedWorld(t)
-	w.member("farm", "100.00")
+	farm := w.member("farm", "100.00")
 	child := w.do("device add CHARTER --recovery farm.key --device child").Device
-	w.says(w.text("device cap CHARTER --recovery farm.key %d 15.00", child), "it can still pay all that it carries")
+	w.do("sync --device child --want 100.00")
+	w.says(w.text("device cap CHARTER --recovery farm.key %d 15.00", child), "The cap is pending", "it can still pay all that it carries: up to 100.00")
+	w.says(w.text("balance CHARTER --recovery farm.key"), "cap of 15.00 a day is pending", "can still pay up to 100.00")
+	w.says(w.text("account list STEWARD %s", farm), "cap is pending, and it can still pay 100.00")
 	w.equal("the capped grant", w.do("sync --device child --want 100.00").Remaining, 15_00)
 	w.says(w.text("balance --device child"), "capped at 15.00 a day")
 	w.do("pay --device child %s 15.00", w.member("shop", "0"))
@@ -168,7 +169,7 @@ func TestLoweredLimitTakesHoldAsEscrowDrains(t *testing.T) {
 	w.do("sync --device phone --want 100.00")
 	w.do("account limit STEWARD --account %s 30.00", farm)
 	w.equal("the limit while a grant needs it", w.balance("farm").Limit, 100_00)
-	w.says(w.text("balance --device phone"), "lowered the limit to 30.00")
+	w.says(w.text("balance --device phone"), "Credit limit             30.00", "70.00 more than the limit is still out")
 
 	w.do("surrender --device phone")
 	w.equal("the next grant", w.do("sync --device phone --want 100.00").Remaining, 30_00)
@@ -222,19 +223,18 @@ func TestDeletingTheLockFileDoesNotStopADevice(t *testing.T) {
 	w.do("pay --device phone %s 1.00", shop)
 }
 
-// To move a folder to another disk is to copy it, and then to delete the original.
 func TestAFolderThatIsMovedToAnotherDiskGoesOnPaying(t *testing.T) {
-	if knownbug.Shown(t, 425, "the moved device has stopped: restored_copy") {
-		return
-	}
 	w := sharedWorld(t)
-	shop := w.member("shop", "0")
-	w.member("farm", "100.00", "phone")
-	w.clone("phone", "moved")
-	w.check(os.RemoveAll(w.path("phone")))
-	if r := w.try("pay --device moved %s 1.00", shop); r.status != 0 {
-		t.Errorf("the moved device has stopped: %s", r.Error)
-	}
+	shop := w.member("shop", "10.00", "till")
+	farm := w.member("farm", "100.00", "phone")
+	receipt := w.do("pay --device till %s 2.00", farm).Receipt
+	w.do("receive --device phone %s", receipt)
+	w.do("pay --device phone %s 1.00", shop)
+	w.refused("device_exists", "device move --device phone till")
+	w.do("device move --device phone moved") // which copies it, whichever disk that is on
+	w.equal("its next entry", w.do("pay --device moved %s 1.00", shop).Seq, 2)
+	w.refused("already_received", "receive --device moved %s", receipt)
+	w.refused("no_device", "pay --device phone %s 1.00", shop)
 }
 
 // As with `cp -r backup/. phone`, which writes into the files that are there.
@@ -248,4 +248,10 @@ func TestABackupThatIsWrittenOverItsOwnFolderIsNoticed(t *testing.T) {
 	}
 	w.check(exec.Command("cp", "-R", w.path("backup")+"/.", w.path("phone")).Run())
 	w.refused("restored_copy", "pay --device phone %s 2.00", shop)
+}
+
+func TestARecoveryKeyThatIsGivenAsAnInvitationIsCalledWhatItIs(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00")
+	w.says(w.refused("invitation_void", "account accept CHARTER --device phone --new new.key farm.key").Message, "recovery key, and not an invitation")
 }

@@ -94,7 +94,7 @@ func TestLong_ALowerThresholdDoesNotReviveADeclinedProposal(t *testing.T) {
 	w.fund()
 	shop := w.open("shop", "1000")
 	kept := w.during(noTrouble, func() { w.do("cooperative pay %s %s 400 --ref declined --propose", onlyAda, shop) })
-	w.do("levy set %s --monthly 50 --now --propose", onlyAda)
+	w.do("levy charge %s 50 --propose", onlyAda)
 	w.do("steward change %s --threshold 1 --timeout 100s", benAndCy)
 
 	w.do("levy set %s --monthly 0 --propose", onlyBen) // No liar is needed for this one.
@@ -177,8 +177,8 @@ func TestLong_APayOutThatIsRunAgainIsPaidOnce(t *testing.T) {
 func TestLong_TwoProposalsOfTheSameDuesChargeOneMonth(t *testing.T) {
 	w := newFrontedWorld(t)
 	w.open("shop", "100")
-	adas := w.do("levy set %s --monthly 5 --now --propose", onlyAda).Proposal
-	bens := w.try("levy set %s --monthly 5 --now --propose", onlyBen).Proposal
+	adas := w.do("levy charge %s 5 --propose", onlyAda).Proposal
+	bens := w.try("levy charge %s 5 --propose", onlyBen).Proposal
 	w.do("order approve %s %s", onlyBen, adas)
 	if bens != "" {
 		w.try("order approve %s %s", onlyAda, bens)

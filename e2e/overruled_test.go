@@ -35,25 +35,31 @@ func TestLong_AnUnansweredApprovalCannotUndoTheStewardsNext(t *testing.T) {
 	w.equal("the limit", w.balance("shop").Limit, 50_00)
 }
 
-func TestDuesUnderAUsedReferenceChangeNoRateAndSaySo(t *testing.T) {
+func TestDuesUnderAUsedReferenceChangeNoRateAndVoidNoCorrection(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.do("levy set STEWARD --monthly 5 --percent 1 --now --ref once")
 	w.do("levy set STEWARD --monthly 8 --percent 2")
+	w.do("levy set STEWARD --monthly 3 --draft correction.json")
 	for _, how := range []string{"", "--propose"} {
-		w.says(w.text("levy set STEWARD --monthly 5 --percent 1 --now --ref once %s", how), "charged nothing and changed no rate", "may have voided an earlier order")
-		w.refused("name_used", "levy set STEWARD --monthly 5 --percent 10 --now --ref once %s", how)
+		w.says(w.text("levy charge STEWARD 5 --ref once %s", how), "was not done a second time")
+		w.refused("name_used", "levy charge STEWARD 6 --ref once %s", how)
 		w.says(w.text("overview STEWARD"), "members pay 8.00 a month and 2% of sales")
 	}
+	w.says(w.text("levy set STEWARD --monthly 5 --percent 1 --now --ref once"), "charged nothing and changed no rate")
+	w.refused("name_used", "levy set STEWARD --monthly 6 --now --ref once")
+	w.says(w.refused("usage", "levy set STEWARD --monthly 5 --now --propose").Message, "levy charge 5.00")
+	w.do("order submit CHARTER correction.json")
+	w.says(w.text("overview STEWARD"), "members pay 3.00 a month")
 }
 
 func TestNoWayOfCorrectingDuesIsAdvisedToChargeThemAgain(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
-	w.do("levy set STEWARD --monthly 5 --percent 1 --now --ref once")
-	w.do("levy set STEWARD --monthly 5 --percent 10 --now --ref once --draft share.json")
+	w.do("levy charge STEWARD 5 --ref once")
+	w.do("levy charge STEWARD 6 --ref once --draft share.json")
 	for _, how := range []string{"order propose STEWARD", "order submit CHARTER"} {
-		w.says(w.refused("name_used", "%s share.json", how).Message, "once more", "without charging a month")
+		w.says(w.refused("name_used", "%s share.json", how).Message, "once more")
 	}
-	w.says(w.text("order list STEWARD"), "without charging a month")
+	w.says(w.text("order list STEWARD"), "once more")
 }
 
 func TestLong_DuesThatAreRunAgainAreChargedOnceAndUndoNoLaterOrder(t *testing.T) {

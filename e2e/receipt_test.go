@@ -123,8 +123,8 @@ func TestADeviceRefundsFromTheWholeHistoryEvenAfterItsCopyIsDamaged(t *testing.T
 	w.refused("no_receipt", "refund --device till %d:1", payer)
 	w.do("sync --device till")
 	w.do("refund --device till %d:1 4.00", payer)
-	for _, list := range []string{"statement-1", "statement", "account", "names"} {
-		w.write("till/history/"+list+"/log", "rubbish")
+	for _, rubbish := range []string{"", "rubbish", strings.Repeat("rubbish", 10_000)} {
+		w.write("till/sales.db", rubbish)
 		w.do("payments --device till")
 		w.do("sync --device till")
 		w.says(w.refused("over_refund", "refund --device till %d:1 6.01", payer).Message, "6.00 of payment")
@@ -156,8 +156,9 @@ func TestLongReceiptTravelsAsSeveralQRCodes(t *testing.T) {
 
 // hasty gathers a device's records in memory, for a test that cannot wait for thousands of writes.
 type hasty struct {
-	records [][]byte
-	loaded  bool
+	device.Memory // for its Store
+	records       [][]byte
+	loaded        bool
 }
 
 func (h *hasty) Lock() (_ [][]byte, changed bool, _ error) {
@@ -265,7 +266,7 @@ func TestAReceiptThatNamesNoDeviceIsGoodAtOneWhetherOrNotTheyHaveSynced(t *testi
 		w.do("device add CHARTER --recovery shop.key --device %s", till)
 	}
 	w.do("sync --device gate")
-	w.check(os.RemoveAll(w.path("gate/history")))
+	w.check(os.RemoveAll(w.path("gate/sales.db")))
 	w.member("ada", "100", "phone")
 	receipt := w.do("pay --device phone %s 5", shop).Receipt
 	w.equal("at the main device", w.do("receive --device office %s", receipt).Progress, "saved")

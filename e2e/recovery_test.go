@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"path/filepath"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -14,19 +14,38 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// draftRecovery is the stewards' part of the runbook.
-func (w *world) draftRecovery(file, flags string) {
+// operateAll has every operator run a command, in which %d stands for their node.
+func (w *world) operateAll(command string) {
 	w.Helper()
+	for i := range w.Nodes {
+		w.operate(0, "tallyline-node "+command, i)
+	}
+}
+
+// draftRecovery is the runbook, as far as an order that enough stewards have signed.
+func (w *world) draftRecovery(epoch int, file, flags string) {
+	w.Helper()
+	w.operateAll("freeze --dir nodes/%d " + fmt.Sprint(epoch))
+	w.launch()
 	w.do("committee recover STEWARD --draft %s %s", file, flags)
-	w.equal("an order that lacks a signature", w.operate(1, "tallyline-node recover --dir nodes/0 %s", file).Error, "not_allowed")
+	w.refused("not_allowed", "order submit CHARTER %s", file)
 	w.do("order sign CHARTER --key ben.key %s", file)
 }
 
-// giveToAll is the operators' part.
-func (w *world) giveToAll(file, flags string) {
+// recover is all of it.
+func (w *world) recover(epoch int, file, flags string) {
 	w.Helper()
-	for i := range w.Nodes {
-		w.operate(0, "tallyline-node recover --dir nodes/%d %s %s", i, flags, file)
+	w.draftRecovery(epoch, file, flags)
+	w.equal("the epoch", w.do("order submit CHARTER %s", file).Epoch, epoch+1)
+	w.awaitAllVoting()
+}
+
+// putBack kills the nodes, and gives them the disks that were cloned to "snapshot".
+func (w *world) putBack() {
+	w.Kill()
+	for i, n := range w.Nodes {
+		w.check(n.Wipe())
+		w.clone(fmt.Sprintf("snapshot/%d/data", i), fmt.Sprintf("nodes/%d/data", i))
 	}
 }
 
@@ -61,10 +80,8 @@ func TestTheRunbookRecoversFromLostEnginesAndThenFromLostArchives(t *testing.T) 
 		w.check(os.RemoveAll(n.EngineDir()))
 	}
 	w.launch()
-	w.draftRecovery("first.json", "")
-	w.says(w.text("committee recover STEWARD --draft fast.json --clocks-were-fast-by 2h"), "up to 2h0m0s ahead")
-	w.giveToAll("first.json", "")
-	w.awaitAllVoting()
+	w.says(w.refused("unavailable", "committee recover STEWARD --draft early.json --timeout 2s").Message, "tallyline-node freeze 0")
+	w.recover(0, "first.json", "")
 	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
 	w.do("receive --device shop %s", offline)
 	w.do("sync --device shop --hand-in")
@@ -73,19 +90,12 @@ func TestTheRunbookRecoversFromLostEnginesAndThenFromLostArchives(t *testing.T) 
 	w.Kill()
 	w.check(w.Nodes[0].Wipe())
 	w.check(w.Nodes[1].Wipe())
-	w.draftRecovery("second.json", "") // with all nodes down, the stewards cannot know
 	w.launch()
-	w.eventually("the nodes to tell of their archives", func() bool {
-		defer os.Remove(w.path("probe.json"))
-		return w.try("committee recover STEWARD --draft probe.json").Error == "too_few_archives"
-	})
-	refusal := w.operate(1, "tallyline-node recover --dir nodes/2 second.json")
-	w.equal("a recovery from two archives", refusal.Error, "too_few_archives")
-	w.says(refusal.Message, "the node has the order", "confirms nothing more", "--accept-loss")
-	w.draftRecovery("third.json", "--accept-loss")
-	w.says(w.text("order show CHARTER third.json"), "LOSING", "n0, n1, n2, n3")
-	w.giveToAll("third.json", "")
-	w.awaitAllVoting()
+	w.says(w.refused("too_few_archives", "committee recover STEWARD --draft probe.json").Message, "n0, n1", "--accept-loss")
+	w.operateAll("freeze --dir nodes/%d 1")
+	w.says(w.text("committee recover STEWARD --accept-loss --draft spare.json"), "no node names a mirror")
+	w.recover(1, "second.json", "--accept-loss")
+	w.says(w.text("order show CHARTER second.json"), "from block ", "LOSING", "n0, n1, n2, n3")
 	w.do("pay --device ada %s 4", shop)
 	w.do("sync --device ada")
 	w.equal("the shop's balance", w.do("balance --device shop").Balance, 700)
@@ -110,11 +120,7 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 	onLostGrant := w.do("pay --device mill %s 8", shop).Receipt
 	w.do("pay --device ada %s 2", shop)
 
-	w.Kill()
-	for i, n := range w.Nodes {
-		w.check(n.Wipe())
-		w.clone(fmt.Sprintf("snapshot/%d/data", i), fmt.Sprintf("nodes/%d/data", i))
-	}
+	w.putBack()
 	w.restart()
 	w.says(w.refused("rolled_back", "sync --device ada").Message, "has lost what it had confirmed to this device", "tell the stewards")
 	w.eventually("every node to stop", func() bool {
@@ -122,9 +128,7 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 		return bytes.Count(out, []byte(`"rolled_back"`)) >= len(w.Nodes)
 	})
 	w.refused("too_few_archives", "committee recover STEWARD --draft safe.json")
-	w.draftRecovery("loss.json", "--accept-loss")
-	w.giveToAll("loss.json", "--restored")
-	w.awaitAllVoting()
+	w.recover(0, "loss.json", "--accept-loss")
 	w.equal("the last entry confirmed", w.do("sync --device ada").Confirmed, 2)
 	w.equal("the shop's balance", w.do("balance --device shop").Balance, 300)
 
@@ -134,66 +138,53 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 	w.says(w.refused("lost_grant", "receive --device shop %s", onLostGrant).Message, "gone on without the payer's grant", "must not pay again")
 }
 
-func TestLong_TheCommandsSayThatAnOrderToRecoverIsStale(t *testing.T) {
+func TestLong_TheCommandsSayWhyAnOrderToRecoverDoesNothing(t *testing.T) {
 	w := foundedWorld(t)
-	w.draftRecovery("used.json", "")
-	w.giveToAll("used.json", "")
-	w.eventually("the next epoch", func() bool { return w.try("committee show CHARTER").Epoch == 1 })
-	w.awaitAllVoting()
+	w.draftRecovery(0, "stale.json", "")
+	w.Kill()
+	w.launch()
+	w.says(w.refused("unavailable", "order submit CHARTER stale.json --timeout 5s").Message, "restarted since the draft", "draft the order again")
+	w.recover(0, "used.json", "")
+
+	w.says(w.refused("superseded", "order submit CHARTER stale.json").Message, "is stale", "draft a new order")
+	w.says(w.text("order show CHARTER stale.json"), "WARNING: this order to recover is stale")
 
 	w.Kill()
 	w.check(os.Remove(w.CharterFile() + cli.HandoversSuffix))
-	w.says(w.text("committee recover STEWARD --key ben.key --draft stale.json"), "WARNING: too few intact nodes answered", "still in epoch 0")
-	for _, flags := range []string{"", "--restored"} {
-		refusal := w.operate(1, "tallyline-node recover --dir nodes/0 %s stale.json", flags)
-		w.equal("a stale order", refusal.Error, "superseded")
-		w.says(refusal.Message, "is stale", "draft a new order")
-	}
-	w.operate(0, "tallyline-node recover --dir nodes/1 used.json")
-
-	w.restart()
-	w.do("committee show CHARTER")
-	w.says(w.text("order show CHARTER stale.json"), "WARNING: this order to recover is stale")
+	w.says(w.refused("unavailable", "committee recover STEWARD --draft blind.json --timeout 1s").Message, "n0, n1, n2, n3: no answer")
 }
 
-func TestLong_GivingAnOrderToRecoverAgainChangesNothingUnlessDataWasLost(t *testing.T) {
+func TestLong_RepeatingTheStepsOfARecoveryChangesNothing(t *testing.T) {
 	w := foundedWorld(t)
 	w.Kill()
-	w.draftRecovery("order.json", "--accept-loss")
-	w.giveToAll("order.json", "--restored")
-	w.launch()
-	w.awaitAllVoting()
-	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
+	w.operateAll("restored --dir nodes/%d")
+	w.recover(0, "order.json", "--accept-loss")
 
-	w.giveToAll("order.json", "--restored")
+	w.operateAll("freeze --dir nodes/%d 0")
 	w.Kill()
-	w.giveToAll("order.json", "")
-	for _, n := range w.Nodes[:2] {
-		refusal := w.operate(1, "tallyline-node recover --dir %s --restored order.json", n.Dir)
-		w.equal("a stopped node may have been put back", refusal.Error, "superseded")
-		_, file, _ := strings.Cut(strings.TrimSuffix(refusal.Message, " before you start the node"), "remove ")
-		w.check(os.Remove(file))
-	}
+	w.operateAll("freeze --dir nodes/%d 0")
 	w.restart()
+	w.equal("the epoch", w.do("order submit CHARTER order.json").Epoch, 1)
 	w.awaitAllVoting()
 	w.openPair()
-	w.says(w.text("order show CHARTER order.json"), "WARNING: this order has been carried out", "never this one")
-
-	w.Kill()
-	w.check(w.Nodes[0].Wipe())
-	w.says(w.operate(1, "tallyline-node recover --dir nodes/0 order.json").Message, "has been through this order", "draft a new order")
+	w.says(w.text("order show CHARTER order.json"), "WARNING: this order has been carried out")
 }
 
-func TestRepeatingRestoredOnAStoppedNodeThatWasInTimeSaysHowToUndoIt(t *testing.T) {
+func TestAnOperatorsMistakesInARecoveryAreRefusedOrCanBeUndone(t *testing.T) {
 	w := foundedWorld(t)
-	w.Kill()
-	w.draftRecovery("order.json", "--accept-loss")
-	w.giveToAll("order.json", "--restored")
-	timely := filepath.Join(w.Nodes[0].RecoveryDir(), "0.timely")
-	w.check(os.WriteFile(timely, nil, 0o600)) // As if it had been in time, and crashed.
-	warning := w.operate(0, "tallyline-node recover --dir %s --restored order.json", w.Nodes[0].Dir).Warning
-	w.says(warning, "has not been put back", "rename "+timely+".doubted to "+timely)
-	w.check(os.Rename(timely+".doubted", timely))
+	w.operate(2, "tallyline-node freeze --dir nodes/0")
+	w.operate(2, "tallyline-node freeze --dir nodes/0 soon")
+	w.says(w.operate(1, "tallyline-node freeze --dir nodes/0 1").Message, "knows of an epoch after 0")
+	w.says(w.operate(1, "tallyline-node restored --dir nodes/0").Message, "is running")
+	w.refused("bad_committee", "committee recover STEWARD --draft order.json --without nobody")
+
+	w.operate(0, "tallyline-node freeze --dir nodes/0 0")
+	w.eventually("the node to freeze", func() bool {
+		out, _ := w.program("tallyline-node status --charter charter.json").Output()
+		return bytes.Contains(out, []byte(`"recovering"`))
+	})
+	w.operate(0, "tallyline-node freeze --dir nodes/0 --undo")
+	w.awaitAllVoting()
 }
 
 func (w *world) payMoreOftenThanItRemembers(dir, payee string) {
@@ -207,33 +198,27 @@ func (w *world) payMoreOftenThanItRemembers(dir, payee string) {
 	}
 }
 
-// Ada joins after a loss is accepted, and the stewards draft two orders for her, one with no network. All the nodes then
+// Ada joins after a loss is accepted, and the stewards draft an order for her, and another with no network. All the nodes then
 // go back to before that recovery and make another, after which Bo gets her number.
 func TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember(t *testing.T) {
 	w := foundedWorld(t)
 	w.openPair()
 	w.Kill()
 	w.clone("nodes", "snapshot")
-	w.draftRecovery("first.json", "--accept-loss")
-	w.draftRecovery("second.json", "--accept-loss")
 	recoverAndOpen := func(order, name string) string {
-		w.giveToAll(order, "--restored")
-		w.launch()
-		w.awaitAllVoting()
+		w.operateAll("restored --dir nodes/%d")
+		w.recover(0, order, "--accept-loss")
 		return w.do("account open STEWARD --key ben.key --name %s --limit 100 --recovery %[1]s.key", name).Account
 	}
 	ada := recoverAndOpen("first.json", "Ada")
 	w.do("account limit STEWARD --draft online.json --account %s 500", ada)
 	w.Kill()
-	w.says(w.text("account limit STEWARD --draft offline.json --account %s 600", ada), "did not answer", "whose id begins")
+	w.says(w.text("reserve fund STEWARD --draft offline.json 600"), "did not answer", "whose id begins")
 	if text := w.text("order show CHARTER offline.json"); strings.Contains(text, "by another id") {
 		t.Errorf("a draft of this history is disowned: %s", text)
 	}
 
-	for i, n := range w.Nodes {
-		w.check(n.Wipe())
-		w.clone(fmt.Sprintf("snapshot/%d/data", i), fmt.Sprintf("nodes/%d/data", i))
-	}
+	w.putBack()
 	w.check(os.Remove(w.CharterFile() + cli.HandoversSuffix))
 	w.equal("Bo's number", recoverAndOpen("second.json", "Bo"), ada)
 	for _, draft := range []string{"online.json", "offline.json"} {
@@ -251,18 +236,15 @@ func TestLong_AStewardWhoHasSeenALostHandoverIsToldThatTheNodesLackIt(t *testing
 	w.do("periods change STEWARD --key ben.key --grant-lifetime 48h")
 	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
 	w.awaitAllVoting()
-	w.equal("a warning with nothing lost", strings.Contains(w.text("committee recover STEWARD --accept-loss --draft needless.json"), "do not know of the handover"), false)
 
-	w.Kill()
-	for i, n := range w.Nodes {
-		w.check(n.Wipe())
-		w.clone(fmt.Sprintf("snapshot/%d/data", i), fmt.Sprintf("nodes/%d/data", i))
-	}
+	w.putBack()
 	w.restart()
 	out, err := w.program("tallyline-node status --charter charter.json").Output()
 	w.equal("status fails", err != nil, true)
 	w.says(string(out), `"old_epoch"`, "do not know of the handover that began epoch 1")
-	w.says(w.text("committee recover STEWARD --accept-loss --draft loss.json"), "WARNING", "do not know of the handover that began epoch 1")
+	w.says(w.operate(1, "tallyline-node freeze --dir nodes/0 1").Message, "If a handover is lost")
+	w.operateAll("freeze --dir nodes/%d 0")
+	w.says(w.refused("unavailable", "committee recover STEWARD --accept-loss --draft loss.json --timeout 3s").Message, "the handover that began epoch 1 is not known", "If a handover is lost")
 }
 
 func TestLong_AGrantLifetimeOfAMillisecondCanBePutRight(t *testing.T) {
@@ -270,4 +252,60 @@ func TestLong_AGrantLifetimeOfAMillisecondCanBePutRight(t *testing.T) {
 	w.do("periods change STEWARD --key ben.key --grant-lifetime 1ms")
 	w.awaitAllVoting()
 	w.do("periods change STEWARD --key ben.key --grant-lifetime 48h")
+}
+
+// Zoe's account, her device and a payment of hers are lost. Ada pays her number meanwhile, and another vacant one by mistake.
+func TestLong_ALostMemberGetsHerNumbersBackWithWhatWasPaidToThem(t *testing.T) {
+	w := foundedWorld(t)
+	shop := w.openPair()
+	w.Kill()
+	w.clone("nodes", "snapshot")
+	w.restart()
+	open := "account open STEWARD --key ben.key --limit 100 --name "
+	zoe, nobody := w.do(open+"%s --recovery zoe-recovery.key", "Zoe").Account, protocol.AccountID(500_000).String()
+	w.do("device add CHARTER --recovery zoe-recovery.key --device zoe")
+	w.do("sync --device zoe")
+	w.do("pay --device zoe %s 3", shop)
+	w.do("device add CHARTER --recovery shop-recovery.key --device till --receive-only")
+	w.do("sync --device till")
+	w.do("device add CHARTER --recovery shop-recovery.key --device spare")
+	w.do("sync --device spare")
+
+	w.putBack()
+	w.operateAll("restored --dir nodes/%d")
+	w.recover(0, "loss.json", "--accept-loss")
+	newcomer := w.do(open+"%s --recovery newcomer-recovery.key", "Newcomer").Account
+	w.equal("the newcomer has Zoe's number", newcomer == zoe, false)
+	w.do("device add CHARTER --recovery newcomer-recovery.key --device newcomer")
+	w.do("sync --device newcomer")
+	w.do("pay --device newcomer %s 1", shop)
+	w.do("sync --device newcomer")
+	w.do("pay --device ada %s 7", zoe)
+	w.do("pay --device ada %s 2", nobody)
+	w.do("sync --device ada")
+	w.says(w.text("account list STEWARD"), zoe, nobody, "vacant")
+
+	w.says(w.refused("unknown_account", open+"Zoe --recovery wrong.key --number %s", newcomer).Message, "left vacant")
+	w.do(open+"Zoe --recovery zoe-again.key --number %s", zoe)
+	w.refused("stranded", "sync --device till")
+	w.do("device add CHARTER --recovery shop-recovery.key --device till")
+	w.equal("what a till for staff can pay", w.do("sync --device till").Remaining, 0)
+	w.refused("stranded", "sync --device spare")
+	w.do("device add CHARTER --recovery shop-recovery.key --device spare")
+	w.equal("a device that had never paid still can", w.do("sync --device spare").Remaining > 0, true)
+	w.says(w.refused("stranded", "sync --device zoe").Message, "tallyline device add")
+	w.do("device add CHARTER --recovery zoe-again.key --device zoe")
+	w.equal("her last entry confirmed", w.do("sync --device zoe").Confirmed, 1)
+	w.equal("her balance", w.do("balance --device zoe").Balance, 400)
+	w.equal("the shop's balance", w.do("balance --device shop").Balance, 400)
+
+	w.do("cooperative pay STEWARD --key ben.key --from %s %s 2 --ref returned", nobody, w.do("balance --device ada").Account)
+	w.equal("Ada's balance", w.do("balance --device ada").Balance, -700)
+	w.do("export STEWARD books.journal")
+	w.says(w.text("verify CHARTER books.journal"), "5 accounts")
+	if hledger, err := exec.LookPath("hledger"); err == nil {
+		if out, err := exec.Command(hledger, "-f", w.path("books.journal"), "check", "--strict").CombinedOutput(); err != nil {
+			t.Errorf("hledger refuses the books: %s", out)
+		}
+	}
 }

@@ -6,17 +6,19 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
+// Under version 1 of the rules a new account counts as dormant, which gives a long report without a wait of 90 days.
 func TestStewardsImportFindAndReportOnMembers(t *testing.T) {
-	w := ownWorld(t, local.Spec{Nodes: 4})
+	w := ownWorld(t, local.Spec{Nodes: 4, Amend: func(charter *protocol.Charter) { charter.Rules = 1 }})
 	ada, shop := w.member("ada", "100.00", "phone"), w.member("shop", "0")
 	w.do("sync --device phone --want 100.00")
 	w.do("pay --device phone %s 95.00", shop)
 	w.do("sync --device phone")
 	w.says(w.text("report STEWARD near-limit"), "1 account. Credit left: 5.00", ada)
 	w.says(w.text("report STEWARD trade --csv"), "month,payments,amount\n", ",1,95.00\n")
-	w.says(w.text("report STEWARD trade"), "95.00  ####")
+	w.says(w.text("report STEWARD trade"), "95.00  ####", "with refunds added in")
 	w.refused("malformed", "report STEWARD dormant --sort age")
 	w.refused("malformed", "report STEWARD rich")
 

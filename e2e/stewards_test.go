@@ -40,6 +40,7 @@ func TestOrdersAreSignedOneStewardAtATimeAndTakeEffectOnce(t *testing.T) {
 	w.refused("not_allowed", "account open STEWARD --name farm --limit 100 --recovery farm.key")
 	w.Stop() // drafting and signing need no network
 	w.equal("missing from a bare draft", w.do("account open CHARTER --name farm --limit 100 --recovery farm.key --draft open.json").Missing, 2)
+	w.says(w.refused("unavailable", "account limit CHARTER --account 10000119 5 --draft blind.json").Message, "whose a number is")
 	w.says(w.text("order show CHARTER open.json"), `open an account for "farm", with a credit limit of 100.00`)
 	w.do("order sign CHARTER --key ada.key open.json")
 	w.equal("missing after one steward signed twice", w.do("order sign CHARTER --key ada.key open.json").Missing, 1)

@@ -25,11 +25,11 @@ func TestLong_EveryCommandThatTimesOutOrIsKilledCountsOnceWhenItIsRunAgain(t *te
 	const both = "STEWARD --key ada.key"
 	shop := w.do("account open %s --name shop --limit 0 --recovery shop.key", both).Account
 	w.do("account open %s --name rich --limit 1000 --recovery rich.key", both)
-	w.do("levy set %s --monthly 100 --now --ref first", both)
+	w.do("levy charge %s 100 --ref first", both)
 	w.write("limits.csv", "account,limit\n"+shop+",5\n")
 	w.do("charter keygen --name kit --key kit.key --card kit.json")
 	commands := []string{
-		"levy set KEYS --monthly 100 --now",
+		"levy charge KEYS 100",
 		"cooperative pay KEYS " + shop + " 10 --ref a",
 		"account open KEYS --name farm --limit 0 --recovery farm.key",
 		"cooperative pay KEYS " + shop + " 1 --ref b --propose",
@@ -124,7 +124,7 @@ func TestLong_APaymentThatIsTakenForASecondTrySaysSo(t *testing.T) {
 	const both = asAda + " --key ben.key"
 	w.do("account open %s --name farm --limit 100 --recovery farm.key", both)
 	shop := w.do("account open %s --name shop --limit 0 --recovery shop.key", both).Account
-	w.do("levy set %s --monthly 100 --now", both)
+	w.do("levy charge %s 100", both)
 	w.do("levy set %s --monthly 0", both)
 	pay := "cooperative pay " + both + " " + shop + " 30 --ref week-1"
 	timeOut := func(balance int) {

@@ -100,6 +100,8 @@ func TestLong_PrometheusFillsTheDashboardAndPagesForALostQuorum(t *testing.T) {
 	testbin.Need(t, "prometheus")
 	testbin.Need(t, "prometheus-alertmanager")
 	w := ownWorld(t, local.Spec{Nodes: 4})
+	key, _ := w.startMirror()
+	w.letIn(key)
 	pager, told := w.startPager()
 	p := w.startPrometheus(w.Nodes[0], pager)
 	w.member("farm", "10.00", "phone")

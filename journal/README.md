@@ -17,6 +17,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Who sizes a grant](who-sizes-grants.md) | The ledger does the sum. A device that names its own grant is refused more often, or sends 27% more requests in the burst. |
 | [The first sizing](first-grant-sizing.md) | Grants followed demand, and the rest was split evenly. That rule has been replaced. |
 | [Giving back](giving-back.md) | A device gives credit back only straight after a certified answer, and never as an entry of its log. An expired grant is renewed, not surrendered. |
+| [The ordered store](ordered-store.md) | A browser keeps a tree of encrypted pages, and a folder keeps a bbolt file. The wallet's screens only ask and show. |
+| [The table of sales](table-of-sales.md) | A device stores facts in one indexed table, and one pure function judges them. |
 | [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, and a bill's reference says what is due. A release ended with its claim window, which [lost payments](bugs/420-late-spend-never-paid.md). |
 | [Dues](dues.md) | Dues fall due as two running sums, and are collected at a sync or by a slow round. Closing is a suspension with no limit. |
 | [Caps](caps.md) | Escrow and the last day's spends together stay within the cap. |
@@ -31,6 +33,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | Page | The choice |
 |---|---|
 | [One signature for a log](one-signature-log.md) | Sign the head of a hash chain, and not each spend. |
+| [The index by payee](index-by-payee.md) | Sort each spend under its payee, a generation at a time, and keep no cache. It replaces the design above. |
 | [The device's clock](device-clock.md) | A grant's age is the least that the clock's readings allow, so putting it right costs nothing. |
 | [How a sync travels](transport.md) | HTTPS over TCP, and nothing else. QUIC halved the wait of the Go client, but let a stranger kill a node, and did nothing for the wallet. |
 | [Hedging](hedging.md) | Race connections, and upload to the first node that shakes hands. Copies go only to nodes that have room. |
@@ -40,6 +43,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
 | [One history](one-history.md) | The command line and the wallet share the wallet's paged copy of the statement. |
 | [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |
+| [Power cuts on Apple's devices](apple-power-cuts.md) | What Safari can and cannot promise of a saved payment. |
+| [Tables](tables.md) | One reader finds the separator by the headings, and refuses what is ambiguous. One writer formats each cell by its type. |
 
 ## The committee
 
@@ -57,14 +62,18 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The serial path](serial-path.md) | Decode spends while verifying, on all cores, so that applying them is only sums. |
 | [Reading at a height](reading-at-a-height.md) | Keep each row's recent versions, so that nodes can give equal answers. One node answers, and f more sign. |
 | [Wrong clocks](wrong-clocks.md) | The ledger's time follows only what 2f+1 clocks have reached, and keeps running if it is ahead. |
-| [Telling operators the truth](readiness.md) | A node is ready once it has voted and seen a new certificate; alerts look back over restarts. |
+| [Telling operators the truth](readiness.md) | A node is ready while trial commands of its own are confirmed; alerts look back over restarts. |
 | [Coming back](coming-back.md) | One path for every start, whatever is on the disk, and no vote without the archive. |
-| [Recovery and rollback](recovery.md) | A node votes for any history that has all of its own blocks, and consensus picks one. A device's certificate stops a committee that has lost that block. A lost handover is not undone. |
+| [The restart](restart.md) | Operators freeze, the stewards name one block and each node's ticket, and nodes endorse before they sign, so that no device has to go back. |
+| [Vacant numbers](vacant-numbers.md) | Each epoch has ceilings on its numbers, and an accepted loss skips to them. The skipped rows take no memory. |
+| [Recovery and rollback](recovery.md) | A recovery goes on from any history that has all the blocks of five intact archives. A device's certificate stops a committee that has lost that block. A lost handover is not undone. |
 | [Handovers](handovers.md) | A certificate brings its handover, peers tell their news unasked, and new nodes prove themselves first. |
 | [Changing the bylaws](bylaws.md) | New rules, stewards, periods and secrets are all handovers. A plain order would have needed a second way to prove itself. |
 | [Room to grow](room-to-grow.md) | Tagged fields at the end of a result or an entry, with one way to say "you must understand this". A posting is a named transfer. |
 | [Overload](overload.md) | Pace new connections, because handshakes starved the consensus. |
 | [One measure of load, and one queue](one-queue.md) | Let callers in as fast as requests finish, whatever the node is short of. In a rush, read only what cannot wait. |
+| [Refills really go first](refills-first.md) | Only commands may slow the door, since a node cannot tell what a caller in the kernel's queue wants. |
+| [Waiting out a rush](lobby.md) | A payee keeps its connection, and its node wakes it. A small signed read now and then bounds what a liar can do. |
 | [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |
 | [The size of the node](binary-size.md) | One build tag and stripping take it from 80 MB to 46. The unused network stack is only 4 of them, and stays. |
 | [A release that anyone can rebuild](release.md) | A Go program writes the archives, and no tag, path or date gets into them. |
@@ -74,9 +83,11 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | Page | The choice |
 |---|---|
 | [Audits and exports](audit.md) | A block keeps the key of each sealed tail, and an export keeps the signed answers that it was made from. |
+| [Mirrors](mirrors.md) | A mirror fetches as a node does, but is no peer. The nodes measure its lag, and fetch from it only while frozen. |
 | [What a block keeps](what-a-block-keeps.md) | A block keeps only the commands that changed something, so replays cost no disk. |
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |
+| [The index by payee](index-by-payee.md) | Sort each spend under its payee, a generation at a time, and keep no cache. It replaces the design above. |
 | [Growth](growth.md) | Nothing more is pruned: a year of everyday trade projects to 50 GB. |
 | [Founding](founding.md) | Paste the cards, and let one script and `join` do an operator's part: 31 commands where there were 73. |
 
@@ -87,6 +98,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The baseline](baseline.md) | The first commit that did the whole job, and what has been gained since. |
 | [The lab](lab.md) | Real devices and fresh connections, on a schedule that never waits for the committee. |
 | [Receipts in the lab](receipts-in-the-lab.md) | Payees draw their receipts from the seed, and the checker adds them up. The whole reconnect, before it was made fast. |
+| [The whole burst, with real payments](the-whole-burst.md) | The refills kept up, and the returns collapsed. What small runs had hidden. |
+| [An honest lab](an-honest-lab.md) | Devices pay and sync as a wallet does, and a test holds them to it. |
 | [A process for each device](a-process-for-each-device.md) | A light program for devices, a run that outlives a lost machine, and its rehearsals. |
 | [The first measurements](first-measurements.md) | Every run of the first version, whose devices held no receipts. |
 | [The real reconnect](the-real-reconnect.md) | The whole burst with its receipts, on separate machines: what held, and the two ways in which it broke. |
@@ -106,8 +119,10 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Callers with no key](callers-with-no-key.md) | A full node takes places and memory back from whoever has stalled, and then from crowded networks. |
 | [The stewards' inbox](inbox.md) | The ledger gathers signatures and notes results, but an order is still submitted as before. |
 | [Reports](reports.md) | A report scans the accounts, 25,000 at a time. There is no index for each sync to update. |
+| [Changing what answers say](truthful-screens.md) | Work it out from what is told, else ask a new question, and change an answer only under new rules. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
+| [The review of the table of sales](review-of-the-table-of-sales.md) | What a second reader found in the migration, the names of payments and damaged files. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
 | [Earlier bugs](bugs.md) | What the tests found, how, and the fix. |

@@ -4,6 +4,11 @@ The tag `baseline` is commit be3c238: the first that did the whole job, with a b
 node. Devices paid offline and synced, seven nodes confirmed, and the lab checked it. Logs still travelled inside
 CometBFT's blocks, and signatures were checked one at a time. Later versions are measured against it.
 
+## The reference since payments became real
+
+Every figure below is for payments with no notes, which no wallet makes. **Commit 8af5801a is the reference for later work:**
+it made [the lab honest](an-honest-lab.md), and changed nothing in the shipped programs. Figures from before it and after it cannot be compared.
+
 ## Its figures
 
 On a quiet 32-core machine, at `--time-scale 0.1`, with seeds 301, 302 and 303, alternating with 54e7c92. Nothing was

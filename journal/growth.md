@@ -44,3 +44,8 @@ shrink it. Of a block's 230 bytes, 160 are a signature, a public key and two has
 
 What does grow with age is the time to *rebuild*: an audit, a restore or a damaged index replays every block. That was
 measured only for a burst (10 million spends: an audit in 3.2 s, with 12 s of CPU), not for a year of small blocks.
+
+## With real payments
+
+All of the above had payments with no notes. With notes, and [the index by payee](index-by-payee.md), one run of 4 million blocks gave 279 bytes a block of archive, 150 to 170 of index, and 77 to 79 MiB of live memory
+from the first million on. Opening took 1.5 s. That is 158 million × (279 + 170) bytes = **71 GB a year**, which is still under half the target.

@@ -13,6 +13,8 @@ was 23 s and a device made 46 connections. 900,000 small logs in 60 s, which the
 
 ## What to measure
 
+Queries [no longer count](refills-first.md) among the requests below.
+
 A node may be short of processors, of line, of disk, or of peers that keep up. Refusing costs a handshake and an upload, so whatever the cause, the crowd must
 wait in the kernel's queue. The question is how fast to let it in.
 

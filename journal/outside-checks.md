@@ -453,3 +453,52 @@ The same fourteen runs, twice more, with each seed run once. The nodes have not 
 | | tills 8800003; losses 8800004; commands 8800005 to 8800007; the seven disasters, 8800008 to 8800014 | Held, with 7,651 commands, of which 2,063 were killed. |
 
 Every doctoring that applied was caught. These runs do not try the known issues.
+
+## The check of b05f1f4b
+
+This commit has version 2 of the rules, the restart, mirrors and the table of sales. The checks were read, mended and run by a model that wrote none of the system's code.
+
+### What porting had weakened
+
+| The port | Why it showed less | Now |
+|---|---|---|
+| `losses` opened the next account under a new number. | In three stories the lost drafts named a vacant number, so they were refused whether or not the loss had voided them. | The stewards reopen that number first. |
+| A disaster's recovery was signed again until it worked. | One order used to have to survive every cut and crash. | It is signed again only after a frozen node has restarted, which voids a draft by design. |
+| `commands` gave `levy charge` in place of `levy set --now`. | Neither that command nor a corrected rate was tried. | Both are. |
+| `losses` took any error as the refusal of a used order to recover. | A timeout passed. | The nodes' own refusal must be in the message. |
+
+Of the promises, only N8 and D14 were reworded, and N16 was added. N8 still says "every block" of the archives that are kept, since unproven blocks are given up only by leaving their node out.
+In `tills`, a lost phone's successor must now doubt a new typed payment, where it had to call it good. That is the cost of the fix of 435, and the story still demands that the payment of its own request is good.
+
+### What was mended
+
+- A run finishes its first round of faults, and fails if a kind was missed or skipped. There are two new kinds, so **earlier seeds now give other faults**.
+- `slightly_slow_clock` shows [141](bugs/141-four-clocks-against-one.md), and the run fails if it does not.
+- [A steward's removal voids invitations](bugs/1170-check-forgot-that-a-removal-voids-invitations.md).
+- Any refusal of an order to pay, any recall, and any refusal of a handover were excused. Each now needs [its cause in the record](../checks/protocol/README.md), and no handover is drafted again. `commands` demands a cause for `superseded` and `not_owed`.
+
+Another model read the first of these commits, 3583f250, and found it stricter. Three gaps that it found were then closed; nobody else has read those changes, the new disaster or the two new checks of `commands`. These remain:
+
+- `over_budget` is excused once a device has signed 2 MiB, with no account of the refill. No run below met that verdict, so `member_floods` did not reach the budget.
+- An honour's `not_owed` is excused by the time that has passed, and not by a reading.
+- A handover may be put off during any fault, whichever nodes that fault touches.
+- `commands` demands of its other refusals only that they are final.
+
+### The runs
+
+The load was about 150 to 320. Seed 8900001 is `make check-outside`, with its programs side by side.
+
+| Program and seed | Result |
+|---|---|
+| protocol 8900001 900 | Held, through all 33 kinds of fault and 193,978 saved spends. All 81 doctorings that applied were caught. No node held over 237 MiB. This seed has no dues. 141 showed, but **no node gave its status within 2 s** meanwhile, so the demand that none says `ready` showed nothing. The check now waits 30 s, and fails such a run as incomplete. |
+| commands 8900001 150 | Held, with 2,871 commands, of which 725 were killed. Its record also held when judged again for the causes of refusals. |
+| losses 8900001; tills 8900001 | All nine and all eight stories held. |
+| protocol 8900002 12 `mirror_7` | **Ended with status 2** before the disaster, since the new check misread the mirror's log. With that mended, the same seed held: all seven disks were lost under load, and the ledger came back from one mirror. All 65 doctorings that applied were caught. |
+| protocol 8900003 1, with `slightly_slow_clock,new_steward`, not doctored | Held. All five nodes said `no_quorum` while 141 showed. |
+| protocol 8900004 `wipe_4`, 8900005 `lose_engine_7`, 8900006 `restore_7`, 8900008 `snapshots_7`, 8900009 `needless`, 8900010 `wipe_3`; each 12 and not doctored | Held, and each committee recovered. |
+| losses 8900007 `same_recovery`, with the nodes' refusal demanded | Held. |
+| protocol 8900011 150, **on f70a07dc**, with dues and ten kinds of fault | Held, through 112,316 saved spends. All 82 doctorings that applied were caught. |
+
+The restart's author reported more runs. `wipe_4` failed once while the check still assumed consecutive account numbers. On b05f1f4b, 4221 `wipe_4` and 4222 `restore_7` held, and 4223 `snapshots_7` was stopped after 17 s to spare the machine. Only that author ran `snapshots_7_together`, on an earlier commit, and it held.
+
+No check here aims at the lobby's waits, tills for staff, `regain_device`, `charge_payer`, a closed account giving its grant back, or an upgrade from version 1.

@@ -19,6 +19,22 @@ certificates anyway, so the node asks.
 `status` believes what more than f nodes say of another over that node's own word. It believes any ready node that says it cannot reach another, since
 the worst that a liar gets from that is a postponed restart.
 
+## Trials
+
+That evidence was still indirect, and [three more cases](bugs/1100-ready-while-no-sync-is-confirmed.md) got past it. These were the options. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Be ready only if peers were lately heard | A resumed node hears at once all that waited in its sockets. It does nothing for disks or clocks. |
+| Have the engine report blocks whose time is too old for commands | The node with the slow clock finds them fresh. It does nothing for disks. |
+| Count members' requests that time out | An idle committee has none, and it would leave readiness to whoever can make a request fail. |
+| Send a trial command, and wait for its confirmation | Chosen: it is the very thing that `ready` claims. |
+
+A trial is the recall of an expired order that never was. Every build carries that out, it has no signature to check, and it changes nothing.
+One counts only if it began after the last cause for doubt: a start, a lost link, falling behind, or 1.5 s in which the node did not run.
+A node sends one every 2 s while in doubt, every 5 s while commands wait there, and otherwise once a minute. So an idle committee makes up to seven blocks a minute where it made two.
+A fault that begins while nobody syncs shows within 75 s, and under load within 20 s.
+
 ## Alerts that survive a restart
 
 A rule with `for:` starts again whenever its series has a gap, and a node that is being restarted every ten seconds is never down for two minutes.

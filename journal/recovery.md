@@ -1,5 +1,7 @@
 # Recovery and rollback
 
+[The restart](restart.md) has replaced all that this page says of who picks a history, and of when an empty node may vote. That code, and its model, are in `ded9d1a5`. The rest still holds.
+
 ## The problem
 
 A review stopped the ledger for good by wiping three nodes: each sat out the blocks in flight, rightly, and the other four could never decide them.

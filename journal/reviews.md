@@ -500,3 +500,37 @@ Commit `ac954bc`. No class A; two findings of class B and one of class D.
 | B | An abandoned draft was listed as "Needs your signature". The next steward at that computer signed it, and a payment was made twice. | It is listed as a draft, and a payment has the same warning of an equal order. |
 | D | An order that the ledger had just refused went on asking its last signer for a signature. | It is shown as refused. |
 | B, from a pass on payments | The console knew a form by how it was typed, so "30" and then "30.00" after no answer made two orders. | It goes by the amount. |
+
+## The restart, mirrors and vacant numbers
+
+Commit `b05f1f4b`, reviewed by a model, which followed the runbook with the real programs on one machine and a few accounts. It found no fork. The classes are model-labelled.
+
+| Class | Finding | Fix |
+|---|---|---|
+| D | From about ten seconds after the freeze, every draft that accepted a loss said that no node reached a running mirror, and advised giving up its blocks. The tests had drafted faster than people can. | A mirror's height is asked [on a topic of its own](restart.md#checked). |
+| D | Backups from before a mirror was let in do not name it. A recovery from them gave up all that the running mirror held, without mentioning it. | The draft warns its drafter if no node names a mirror, and the runbook has the step. Nothing can refuse it, since only `config.json` knows of a mirror. |
+| D | A till went on calling a sale unpaid after its payer's device had regained its number and the sale was confirmed. | A later line of the statement voids the refusal. |
+| D | On the command line, a lost staff till came back able to pay. | It comes back as what it was. |
+| D | A refused `freeze --undo` said that the freeze was lifted, and deleted its file. `balance` called a vacant number closed. | Both are corrected. |
+| D | A dropped device was told to retire, and not to add itself again. | Its error is corrected. **The line `Stopped:` above it still gives the old advice.** |
+| D | `verify` counts vacant numbers that were paid as accounts. | **Open.** |
+
+The first four were run again after their fixes, and passed. These held from the start:
+
+- Eight recoveries while two devices paid, with rival and old orders, and with one, three or seven nodes killed during the submission. Every saved spend was confirmed once.
+- The loss of all seven disks with one mirror, also across two changes of the bylaws, and across a change of three nodes.
+- Two losses in a row, with payments to vacant numbers, reopening and a return of money. `export`, `verify` and hledger agreed. That archive, restored from a checkpoint after every block, gave the audit's outcome.
+- Release 1.0.0's archive with an accepted loss, its pending orders, and its devices, nodes and `audit` after a restart under version 1 of the rules.
+
+The pass left out liars, browsers, systemd, damaged backups and large ledgers.
+
+### The tests that changed
+
+Two tests of recalls and one of drafts had come to run only under version 1, and now run under both. Version 1's wider honour has its four tests back. These demands differ by design:
+
+- The simulation lets honest nodes vote on rival handovers of a recovery, and fails only if two could be certified. Its stewards, and those of the outside check, may sign again. Its disasters have more steps, so a seed no longer gives the run that it did.
+- Blocks from fast clocks are kept by waiting for their time, and no longer on the stewards' word.
+- The frozen checkpoint and index are in older formats, so their test replays the archive and builds the index again.
+- Under version 1, consensus can still carry out an old order to recover. The tests of a disaster just after that are gone; those of a liar's copy of such an order, and of a change of committee, remain.
+
+Of the promises, this work rewords only N8 and D14. The browsers' storm test has the same faults, limits and seed.

@@ -70,6 +70,8 @@ signature, so it cannot be trimmed. That is 0.1 hand-ins a device, and not worth
 
 ## When to come back
 
+A device now [waits at its node](lobby.md). This section is about the two designs before that.
+
 **A device picks a random time itself:** 42 to 70 s at first, and 60 to 100 s once the rush has lasted four minutes. While the signed rush flag is on, it then only submits.
 The cap settles everything within two minutes of the rush's end. A first wait of 27 to 45 s doubled the load on small nodes within a minute. One that grew as fast as the rush lasted
 sent the last of a sudden crowd away for too long, and broke `receipts_settle`.

@@ -47,7 +47,10 @@ func (o *Office) beginDues(ctx context.Context, levy protocol.Levy) (uint64, err
 	if err != nil {
 		return 0, err
 	}
-	_, err = o.Order(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: true})
+	_, err = o.Order(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: levy})
+	if err == nil && levy.Monthly > 0 {
+		_, err = o.Order(ctx, protocol.Action{Kind: protocol.ChargeDues, Amount: levy.Monthly})
+	}
 	return before.Height, err
 }
 

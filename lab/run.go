@@ -45,6 +45,8 @@ type Options struct {
 	Processes bool
 	// RealReceipts has every receipt signed and checked, even if payees could draw them from the seed.
 	RealReceipts bool
+	// Profiles, if set, is a folder for profiles of one process of devices.
+	Profiles string
 	// Dir is where the run's folder is made; "" is the system's temporary
 	// folder. It is deleted after a run that went well, unless Keep is set.
 	Dir  string
@@ -163,7 +165,7 @@ func (t *trial) hire(ctx context.Context) (err error) {
 		terms.MonthlyDues, terms.SalesDues, terms.DuesSince = int64(t.Levy.Monthly), int64(t.Levy.Share), protocol.TimeOf(t.enrolment.At)
 	}
 	t.enrolment.DrawnReceipts = t.enrolment.DrawnReceipts && !t.RealReceipts
-	options := fleet.Options{Enrolment: t.enrolment, Shards: 1, Program: WorkerBeside(t.Self), Workers: t.Workers}
+	options := fleet.Options{Enrolment: t.enrolment, Shards: 1, Program: WorkerBeside(t.Self), Workers: t.Workers, Profiles: t.Profiles}
 	if t.Processes {
 		options.Folder = filepath.Join(t.dir, "devices")
 	}

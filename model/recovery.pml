@@ -1,193 +1,243 @@
-/* The recovery of internal/node/recovery, with 2F+1 honest nodes and F liars.
+/* The recovery of a stopped committee: internal/node/recovery.
  *
- * The old chain decides up to BLOCKS blocks, which each node saves and signs for at its own pace,
- * until its operator gives it an order. Nodes crash, and lose any part of their archive's end, at any step before
- * that, and crash after it. The liars sign every outcome, offer any history, and vote for all or
- * for nothing. The recovery's own chain is taken to do its job: it picks once.
+ * Only the 2f+1 honest nodes have state. The f liars sign everything, and no signature is ever forgotten, so whatever
+ * f+1 honest nodes have signed can be shown to any node at any time, or never. The stewards' tool is not trusted: an
+ * order may name any base, with or without a loss, and may come late or twice. Orders are numbered by rank.
  *
- * It must hold that the handover's history has every block that is ever confirmed, replays, and is
- * on an honest disk; that there is one handover; and that, with every honest archive intact, the
- * recovery ends with no help from the liars.
+ * Consensus has decided BLOCKS blocks, which any node that has made no pledge may take and sign at any time, so freezing
+ * and crashing need no steps. With CHANGE, the last of them is a change of committee. DISKS times, a node is emptied,
+ * or put back to a snapshot of itself as it then is. The engine, and the check of a peer's tail, are taken on trust.
  *
- * It is one epoch's recovery, with no loss accepted: what other epochs signed does not verify in it. A history
- * "replays" if it is also within the bounds on size and time, which every honest one comes to be.
+ *   one end   no epoch has two handovers, and a handover keeps every confirmed block, unless the stewards have
+ *             accepted a loss or a node has lost a pledge;
+ *   once      node 0 never votes in an epoch in which it has voted and forgotten, whatever is lost;
+ *   way on    with the liars silent, one more order, as the tool drafts it, ends the epoch.
  *
- * Votes for one history do not bear on those for another, so each run watches only two, or one,
- * and every choice of them is tried.
- *
- * holds: -DF=1 -DBLOCKS=1
- * holds: -DF=1 -DBLOCKS=3 -DWATCHED=1
- * holds: -DF=2 -DBLOCKS=1 -DWATCHED=1
- * fails: -DF=1 -DBLOCKS=1 -DSIGNS_ON_AFTER_THE_ORDER
- * fails: -DF=1 -DBLOCKS=1 -DWIPED_ARCHIVES_COUNT
- * fails: -DF=1 -DBLOCKS=1 -DA_LOST_END_GOES_UNNOTICED
- * fails: -DF=1 -DBLOCKS=1 -DVOTES_FOR_SHORTER_HISTORIES
- * fails: -DF=1 -DBLOCKS=1 -DNO_REPLAY
- * fails: -DF=1 -DBLOCKS=1 -DVOTES_BEFORE_SAVING
- * fails: -DF=1 -DBLOCKS=1 -DNO_CHAIN
- * fails: -DF=1 -DBLOCKS=1 -DVOTES_ONLY_FOR_ITS_OWN
+ * holds: -DF=1 -DBLOCKS=2 -DORDERS=2 -DCHANGE
+ * holds: -DF=1 -DBLOCKS=1 -DORDERS=3
+ * holds: -DF=1 -DBLOCKS=1 -DORDERS=2 -DDISKS=1
+ * holds: -DF=1 -DBLOCKS=1 -DORDERS=1 -DDISKS=3
+ * holds: -DF=2 -DBLOCKS=1 -DORDERS=2 -DCHANGE
+ * holds: -DF=2 -DBLOCKS=1 -DORDERS=1 -DDISKS=1
+ * fails: -DF=1 -DBLOCKS=0 -DORDERS=2 -DONE_ROUND
+ * fails: -DF=1 -DBLOCKS=0 -DORDERS=2 -DNO_LOCK
+ * fails: -DF=1 -DBLOCKS=0 -DORDERS=2 -DSIGNS_ANY_RANK
+ * fails: -DF=1 -DBLOCKS=0 -DORDERS=3 -DFINISHES_ANY_RANK
+ * fails: -DF=1 -DBLOCKS=0 -DORDERS=2 -DNO_FINISHING
+ * fails: -DF=1 -DBLOCKS=1 -DORDERS=1 -DNO_PLEDGE
+ * fails: -DF=1 -DBLOCKS=1 -DORDERS=1 -DANY_BASE
+ * fails: -DF=1 -DBLOCKS=1 -DORDERS=1 -DDISKS=1 -DANY_ARCHIVE
+ * fails: -DF=1 -DBLOCKS=0 -DORDERS=1 -DDISKS=1 -DTICKET_ON_DISK
+ * fails: -DF=1 -DBLOCKS=0 -DORDERS=1 -DDISKS=1 -DSNAPSHOT_KEEPS_RIGHT
+ * fails: -DF=1 -DBLOCKS=0 -DORDERS=1 -DDISKS=1 -DRIGHT_NEVER_USED_UP
  */
-#ifndef WATCHED
-#define WATCHED 2
+
+#ifndef DISKS
+#define DISKS 0
 #endif
-#define HONEST (2*F + 1)
+#define HONEST (2 * F + 1)
+#define REMEDY (ORDERS + 1) /* the rank of the order that the check of the way on adds */
+#define BY_CHANGE 0         /* A handover is named by the rank of the order that made its block, or by this. */
 
-/* A history is so many of the chain's blocks, and then an ending: the handover by the first
- * order; another that replays, by a second order or after a liar's own blocks; or one that does not. */
-#define FIRST     0
-#define FORGED    2
-#define ENDINGS   3
-#define HISTORIES ((BLOCKS + 1) * ENDINGS)
-#define LENGTH(h) (watched[h] / ENDINGS)
-#define ENDING(h) (watched[h] % ENDINGS)
-#define NONE      255
-#define BIT(i)    (1 << (i))
-#define ORDERED(i) (ordered & BIT(i))
-#define COUNT(s)  (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
-/* With the liars' F, these make 2F+1. */
-#define ENOUGH(s) (COUNT(s) > F)
+#define BIT(i) (1 << (i))
+#define HAS(set, i) ((set) >> (i) & 1)
+#define ENOUGH(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) > F)
+#define CARRIED(r) ENOUGH(endorsers[r])
+#ifdef ONE_ROUND
+#define CERTIFIED(h) (ENOUGH(signers[h]) || h > 0 && makes[h] == h && CARRIED(h))
+#else
+#define CERTIFIED(h) ENOUGH(signers[h])
+#endif
 
-byte watched[WATCHED];
-byte archive[HONEST];
-byte ordered;              /* sets of nodes, from here on */
+/* On each node's disk. endorsed and signd are ranks, and named is a set of them. */
+byte tip[HONEST], endorsed[HONEST], signd[HONEST], named[HONEST];
+byte damaged; /* the nodes whose archives are not intact */
+/* The orders that name an earlier ticket of each node. */
+byte stale[HONEST];
+
+/* Each order: its base, the handover that it leads to, and the carried order that it finishes, if any. */
+byte drafted, accepts;
+byte base[REMEDY + 1], makes[REMEDY + 1], finishes[REMEDY + 1];
+
+/* Who has ever signed what. */
+byte confirmers[BLOCKS + 1], endorsers[REMEDY + 1], signers[REMEDY + 1];
+byte voted, forgotten; /* the epochs in which node 0 has voted, by their handovers */
 byte lost;
-byte signers[BLOCKS + 1];  /* of each block's outcome */
-byte voters[WATCHED];
-byte unsaved[WATCHED];   /* voted, and have it only in memory */
-byte crashed[WATCHED];   /* and then lost it */
-byte handover[WATCHED];  /* signed its handover */
-byte done;                 /* signed any */
-byte picked = NONE;
+bool excused;
 
-hidden byte h, k, certified;
+hidden byte g, h, ends, best;
 
 inline check() {
-	certified = 0;
-	for (h : 0 .. WATCHED - 1) {
+	ends = 0;
+	for (h : 0 .. REMEDY) {
 		if
-		:: ENOUGH(handover[h]) ->
-			certified++;
-			assert(ENDING(h) != FORGED);
-			assert((voters[h] & ~crashed[h]) != 0);
-			for (k : 1 .. BLOCKS) {
-				assert(k <= LENGTH(h) || !ENOUGH(signers[k]))
-			}
+		:: CERTIFIED(h) && !excused ->
+			ends++;
+			for (g : 0 .. BLOCKS) { assert(h == BY_CHANGE || g <= base[h] || !ENOUGH(confirmers[g])) }
 		:: else
 		fi
 	}
-	assert(certified <= 1)
+	assert(ends <= 1)
 }
 
-#ifdef SIGNS_ON_AFTER_THE_ORDER
-#define ON_OLD_CHAIN true
+#define PLEDGED(i) (endorsed[i] > 0 || signd[i] > 0)
+#define NAMED(i, r) (HAS(named[i], r) || !HAS(stale[i], r))
+
+#ifdef NO_PLEDGE
+#define MAY_TAKE(i) true
 #else
-#define ON_OLD_CHAIN (!ORDERED(i))
+#define MAY_TAKE(i) !PLEDGED(i)
+#endif
+#ifdef ANY_BASE
+#define REACHES(i, r) true
+#else
+#define REACHES(i, r) (tip[i] <= base[r])
+#endif
+#ifdef ANY_ARCHIVE
+#define COUNTS(i, r) true
+#else
+#define COUNTS(i, r) (!HAS(damaged, i) || HAS(accepts, r))
+#endif
+#ifdef NO_LOCK
+#define UNLOCKED(i) true
+#else
+#define UNLOCKED(i) (signd[i] == 0)
+#endif
+#ifdef FINISHES_ANY_RANK
+#define MAY_FINISH(i, r) (finishes[r] > 0)
+#else
+#define MAY_FINISH(i, r) (finishes[r] > 0 && finishes[r] >= signd[i])
+#endif
+#ifdef SIGNS_ANY_RANK
+#define KEEPS_PROMISE(i, r) true
+#else
+#define KEEPS_PROMISE(i, r) (r >= endorsed[i])
 #endif
 
-#ifdef A_LOST_END_GOES_UNNOTICED
-#define NOTICE(i) skip
-#else
-#define NOTICE(i) lost = lost | BIT(i)
-#endif
+#define MAY_ENDORSE(i, r) (HAS(drafted, r) && NAMED(i, r) && r > endorsed[i] && r > signd[i] && COUNTS(i, r) && (MAY_FINISH(i, r) || finishes[r] == 0 && UNLOCKED(i) && REACHES(i, r)))
+#define MAY_SIGN(i, r) (CARRIED(r) && r > signd[i] && KEEPS_PROMISE(i, r) && (!HAS(damaged, i) || NAMED(i, r)))
 
-proctype node(byte i) {
+inline draft(r, b) {
+	drafted = drafted | BIT(r);
+	base[r] = b;
+	makes[r] = r;
+#ifdef CHANGE
+	makes[r] = (b == BLOCKS -> BY_CHANGE : r)
+#endif
+}
+
+inline draftFinish(r, q) {
+	drafted = drafted | BIT(r);
+	finishes[r] = q;
+	makes[r] = makes[q]
+}
+
+inline endorse(i, r) {
+	endorsed[i] = r;
+	endorsers[r] = endorsers[r] | BIT(i);
+#if DISKS > 0
+	named[i] = named[i] | BIT(r);
+#endif
+	excused = excused || HAS(accepts, r) && HAS(damaged, i)
+}
+
+inline sign(i, r) {
+	signd[i] = r;
+	signers[makes[r]] = signers[makes[r]] | BIT(i)
+}
+
+inline loseDisk(i) {
+	lost++;
+	damaged = damaged | BIT(i);
+	forgotten = (i == 0 -> voted : forgotten);
+#ifndef TICKET_ON_DISK
+	stale[i] = drafted
+#endif
+}
+
+#define EACH_RANK(step) step(1) step(2) step(3)
+#define BY_NODE(r) \
+	:: d_step { r <= ORDERS && (_pid > 0 || voted == forgotten) && MAY_ENDORSE(_pid, r) -> endorse(_pid, r); check() } \
+	:: d_step { r <= ORDERS && MAY_SIGN(_pid, r) -> sign(_pid, r); check() } \
+	:: d_step { DISKS > 0 && _pid == 0 && r <= ORDERS && CERTIFIED(r) && NAMED(0, r) -> vote(r) }
+
+inline vote(r) {
+	assert(!HAS(forgotten, r));
+	voted = voted | BIT(r);
+#ifndef RIGHT_NEVER_USED_UP
+	named[0] = 0
+#endif
+}
+
+bool over;
+
+active [HONEST] proctype node() provided (!over) {
 end:	do
-	:: d_step { ON_OLD_CHAIN && archive[i] < BLOCKS ->
-		archive[i]++;
-		signers[archive[i]] = signers[archive[i]] | BIT(i);
-		check() }
-	:: d_step { !ORDERED(i) && !(lost & BIT(i)) -> archive[i] = 0; lost = lost | BIT(i) }
-	/* The archive's flag holds the highest height signed for, so the node knows of a lost end too. */
-	:: d_step { !ORDERED(i) && archive[i] > 0 -> archive[i]--; NOTICE(i) }
-	/* Catching up: a peer shows a certificate, and serves its block. */
-	:: d_step { archive[i] < BLOCKS && ENOUGH(signers[archive[i] + 1]) -> archive[i]++ }
-	:: d_step { !ORDERED(i) -> ordered = ordered | BIT(i) }
+	:: d_step {
+		tip[_pid] < BLOCKS && MAY_TAKE(_pid) ->
+		tip[_pid]++;
+		confirmers[tip[_pid]] = confirmers[tip[_pid]] | BIT(_pid);
+#ifdef CHANGE
+		signers[BY_CHANGE] = signers[BY_CHANGE] | confirmers[BLOCKS];
+#endif
+		check()
+	}
+	EACH_RANK(BY_NODE)
+	:: d_step { /* It is emptied. */
+		lost < DISKS ->
+		loseDisk(_pid);
+		excused = excused || PLEDGED(_pid);
+		tip[_pid] = 0; endorsed[_pid] = 0; signd[_pid] = 0; named[_pid] = 0
+	}
+	:: d_step { /* It goes back to just before it entered the new epoch, and its operator says so. */
+		lost < DISKS && _pid == 0 ->
+		loseDisk(0);
+#ifdef SNAPSHOT_KEEPS_RIGHT
+		named[0] = named[0] | voted
+#else
+		named[0] = 0
+#endif
+	}
+	:: d_step { /* It loses only its record of votes. */
+		lost < DISKS && _pid == 0 -> lost++; forgotten = voted; stale[0] = drafted
+	}
 	od
 }
 
-#define OWN(i, x) (ORDERED(i) && LENGTH(x) == archive[i] && ENDING(x) == FIRST)
-#if F == 1
-#define OFFERED(x) (OWN(0, x) || OWN(1, x) || OWN(2, x))
-#else
-#define OFFERED(x) (OWN(0, x) || OWN(1, x) || OWN(2, x) || OWN(3, x) || OWN(4, x))
-#endif
+#define ACCEPT(r) if :: DISKS > 0 -> accepts = accepts | BIT(r) :: true fi
+#define UNDRAFTED(r) (r <= ORDERS && !HAS(drafted, r))
+#define FROM(r, b) :: atomic { UNDRAFTED(r) && b <= BLOCKS -> draft(r, b); ACCEPT(r) }
+#define FINISH(r, q) :: atomic { UNDRAFTED(r) && q <= ORDERS && CARRIED(q) -> draftFinish(r, q); ACCEPT(r) }
+#define BY_STEWARDS(r) FROM(r, 0) FROM(r, 1) FROM(r, 2) FINISH(r, 1) FINISH(r, 2) FINISH(r, 3)
 
-#ifdef WIPED_ARCHIVES_COUNT
-#define INTACT(i) true
-#else
-#define INTACT(i) (!(lost & BIT(i)))
-#endif
-#if defined(VOTES_FOR_SHORTER_HISTORIES)
-#define KEEPS(i, x) true
-#elif defined(VOTES_ONLY_FOR_ITS_OWN)
-#define KEEPS(i, x) OWN(i, x)
-#else
-#define KEEPS(i, x) (LENGTH(x) >= archive[i])
-#endif
-#ifdef NO_REPLAY
-#define REPLAYS(x) true
-#else
-#define REPLAYS(x) (ENDING(x) != FORGED)
-#endif
-#ifdef NO_CHAIN
-#define DECIDED(x) ENOUGH(voters[x])
-#else
-#define DECIDED(x) (picked == (x))
-#endif
+hidden byte n;
 
-#define MAY_VOTE(i, x) (ORDERED(i) && INTACT(i) && KEEPS(i, x) && REPLAYS(x) && !(voters[x] & BIT(i)))
-#define MAY_SIGN(i, x) (ORDERED(i) && DECIDED(x) && !(handover[x] & BIT(i)))
-#ifdef VOTES_BEFORE_SAVING
-#define SAVE(i, x) unsaved[x] = unsaved[x] | BIT(i)
-#else
-#define SAVE(i, x) skip
-#endif
-
-/* What node i may do about history x. A vote after the pick changes nothing, and is left out. */
-#define STEPS(i, x) \
-	:: d_step { picked == NONE && MAY_VOTE(i, x) -> voters[x] = voters[x] | BIT(i); SAVE(i, x) } \
-	:: d_step { unsaved[x] & ~crashed[x] & BIT(i) -> crashed[x] = crashed[x] | BIT(i); check() } \
-	:: d_step { MAY_SIGN(i, x) -> handover[x] = handover[x] | BIT(i); done = done | BIT(i); check() }
-
-/* A step that happens whatever the liars do. */
-#define DUE(i, x) (picked == NONE && OFFERED(x) && MAY_VOTE(i, x) || MAY_SIGN(i, x))
-
-proctype history(byte x) {
+active proctype stewards() {
 end:	do
-	STEPS(0, x) STEPS(1, x) STEPS(2, x)
-#if F == 2
-	STEPS(3, x) STEPS(4, x)
+	EACH_RANK(BY_STEWARDS)
+	:: d_step { /* The runbook: freeze, and sign again. */
+		over = true;
+		best = 0;
+		for (n : 0 .. HONEST - 1) { best = (signd[n] > best -> signd[n] : best) }
+#ifdef NO_FINISHING
+		best = 0;
 #endif
-	:: d_step { picked == NONE && ENOUGH(voters[x]) -> picked = x }
+		if
+		:: best > 0 -> draftFinish(REMEDY, best)
+		:: else ->
+			for (n : 0 .. HONEST - 1) { best = (tip[n] > best -> tip[n] : best) }
+			draft(REMEDY, best)
+		fi;
+		accepts = (damaged > 0 -> accepts | BIT(REMEDY) : accepts);
+		for (n : 0 .. HONEST - 1) { assert(MAY_ENDORSE(n, REMEDY)); endorse(n, REMEDY) }
+		for (n : 0 .. HONEST - 1) { assert(MAY_SIGN(n, REMEDY)); sign(n, REMEDY) }
+		check();
+		/* All such ends are one state. */
+		for (n : 0 .. HONEST - 1) { tip[n] = 0; endorsed[n] = 0; signd[n] = 0; named[n] = 0; stale[n] = 0 }
+		for (n : 0 .. REMEDY) { base[n] = 0; makes[n] = 0; finishes[n] = 0; endorsers[n] = 0; signers[n] = 0 }
+		for (n : 0 .. BLOCKS) { confirmers[n] = 0 }
+		drafted = 0
+	};
+	break
 	od
-}
-
-hidden byte j, due;
-
-init {
-	byte choice;
-	atomic {
-		select (choice : 0 .. HISTORIES - 1);
-		watched[0] = choice;
-		run history(0);
-#if WATCHED == 2
-		select (choice : 1 .. HISTORIES - 1);
-		watched[1] = (watched[0] + choice) % HISTORIES;
-		run history(1);
-#endif
-		for (choice : 0 .. HONEST - 1) { run node(choice) }
-		choice = 0
-	}
-	/* At any moment: if every archive is intact, the longest is on offer, and only the liars could
-	 * still act, then it is over. */
-	d_step {
-		due = lost || !OFFERED(0);
-		for (j : 0 .. HONEST - 1) {
-			due = due || !ORDERED(j) || archive[j] > LENGTH(0);
-			for (h : 0 .. WATCHED - 1) {
-				due = due || DUE(j, h) || picked == NONE && COUNT(voters[h]) == HONEST
-			}
-		}
-		assert(due || COUNT(done) == HONEST)
-	}
 }

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"encoding/hex"
-	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -20,9 +19,11 @@ const Reserve AccountID = 0
 // numberBase keeps zeros, which spreadsheets drop, off the front of a number.
 const numberBase = 100000
 
-func (id AccountID) String() string {
-	n := uint64(id) + numberBase
-	return fmt.Sprintf("%d%02d", n, 98-n*100%97)
+func (id AccountID) String() string { return strconv.FormatUint(id.number(), 10) }
+
+func (id AccountID) number() uint64 {
+	n := (uint64(id) + numberBase) * 100
+	return n + 98 - n%97
 }
 
 // An Origin tells an account from another that gets its number after an accepted loss. It never changes.
@@ -43,7 +44,7 @@ func OriginOf(ledger Hash, name string, recovery PublicKey) Origin {
 
 // ParseAccount reads an account number, ignoring spaces and hyphens.
 func ParseAccount(s string) (AccountID, error) {
-	digits := strings.NewReplacer(" ", "", "-", "").Replace(s)
+	digits := strings.ReplaceAll(strings.ReplaceAll(s, " ", ""), "-", "")
 	n, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil || n/100 < numberBase || n/100-numberBase > math.MaxUint32 {
 		return 0, Errorf(BadAccountNumber, "%q is not an account number; one looks like %s", s, AccountID(1))
@@ -55,7 +56,9 @@ func ParseAccount(s string) (AccountID, error) {
 	return id, nil
 }
 
-func (id AccountID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+func (id AccountID) MarshalText() ([]byte, error) {
+	return strconv.AppendUint(nil, id.number(), 10), nil
+}
 
 func (id *AccountID) UnmarshalText(text []byte) (err error) {
 	*id, err = ParseAccount(string(text))

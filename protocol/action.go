@@ -38,10 +38,14 @@ const (
 	Recover          ActionKind = "recover"
 	SetLimits        ActionKind = "set_limits"
 	SetLevy          ActionKind = "set_levy"
+	ChargeDues       ActionKind = "charge_dues"
 	CloseAccount     ActionKind = "close_account"
 	WriteOff         ActionKind = "write_off"
 	PayOut           ActionKind = "pay_out" // from Reserve, or from a closed account
 	MakeGood         ActionKind = "make_good"
+	ChargePayer      ActionKind = "charge_payer"   // MakeGood, from the account of the device that paid
+	ReopenAccount    ActionKind = "reopen_account" // under a number that an accepted loss has left vacant
+	RegainDevice     ActionKind = "regain_device"  // likewise
 )
 
 // An ActionSpec describes one kind of action: its fields, who may order it, and its wording.
@@ -80,11 +84,16 @@ var ActionSpecs = []ActionSpec{{
 	Kind: OpenAccounts, fields: []field{openingsField}, By: ByClerk, says: sayOpenings, lists: listOpenings,
 }, {
 	Kind: SetLimit, fields: []field{accountField, amountField}, Button: "Set the limit", Prompt: "New credit limit",
-	says: func(a *Action) Sentence { return Sentence{"set the limit of ", a.Account, " to ", a.Amount} },
-}, {
-	Kind: SetAdvanceCap, fields: []field{accountField, amountField}, Button: "Set the cap", Prompt: "Most that may be advanced",
 	says: func(a *Action) Sentence {
-		return Sentence{"let the reserve advance at most ", a.Amount, " to ", a.Account}
+		if a.Account == Reserve {
+			return Sentence{"set the lending limit of ", a.Account, " to ", a.Amount}
+		}
+		return Sentence{"set the limit of ", a.Account, " to ", a.Amount}
+	},
+}, {
+	Kind: SetAdvanceCap, fields: []field{accountField, amountField}, Button: "Set the most advanced", Prompt: "Most that may be advanced",
+	says: func(a *Action) Sentence {
+		return Sentence{"let the cooperative advance at most ", a.Amount, " to ", a.Account}
 	},
 }, {
 	Kind: Suspend, fields: []field{accountField}, Button: "Suspend",
@@ -94,7 +103,7 @@ var ActionSpecs = []ActionSpec{{
 	says: func(a *Action) Sentence { return Sentence{"reinstate ", a.Account, ", and reopen it if it is closed"} },
 }, {
 	Kind: Pause, fields: []field{accountField}, By: ByRecoveryKey | ByPayingDevice,
-	says: func(a *Action) Sentence { return Sentence{"pause the refills of ", a.Account} },
+	says: func(a *Action) Sentence { return Sentence{"pause the top-ups of ", a.Account} },
 }, {
 	Kind: Resume, fields: []field{accountField}, By: ByRecoveryKey, Button: "Lift the pause",
 	says: func(a *Action) Sentence { return Sentence{"lift the pause on ", a.Account} },
@@ -158,15 +167,17 @@ var ActionSpecs = []ActionSpec{{
 		return Sentence{"call off every change of the committee or the bylaws that has been drafted so far"}
 	},
 }, {
-	Kind: Recover, fields: []field{committeeField, archivesField, handoverField, leadField}, says: sayRecovery, lists: listCommittee,
+	Kind: Recover, fields: []field{committeeField, archivesField, planField, leadField}, says: sayRecovery, lists: listCommittee,
 }, {
 	Kind: SetLimits, fields: []field{limitsField}, says: sayLimits, lists: listLimits,
 }, {
 	Kind: SetLevy, fields: []field{levyField, refField}, says: sayLevy,
 }, {
+	Kind: ChargeDues, Since: 2, fields: []field{chargeField, refField}, says: sayCharge,
+}, {
 	Kind: CloseAccount, fields: []field{accountField}, Button: "Close the account",
 	says: func(a *Action) Sentence {
-		return Sentence{"close ", a.Account, ", which ends its credit limit, its refills and its monthly dues"}
+		return Sentence{"close ", a.Account, ", which ends its credit limit, its top-ups and its monthly dues"}
 	},
 }, {
 	Kind: WriteOff, fields: []field{accountField, amountField, refField}, Button: "Write off", Prompt: "Advance and debt to write off",
@@ -177,6 +188,12 @@ var ActionSpecs = []ActionSpec{{
 	Kind: PayOut, fields: []field{accountField, paymentField, refField}, says: sayPayOut,
 }, {
 	Kind: MakeGood, fields: []field{paymentField, spendField}, says: sayMakeGood,
+}, {
+	Kind: ChargePayer, Since: 2, fields: []field{accountField, paymentField, spendField}, says: sayMakeGood,
+}, {
+	Kind: ReopenAccount, Since: 2, fields: []field{accountField, nameField, amountField, keyField}, says: sayReopening,
+}, {
+	Kind: RegainDevice, Since: 2, fields: []field{accountField, deviceField, keyField, nameField, receiveOnlyField, standingField}, By: ByRecoveryKey, says: sayRegaining,
 }}
 
 // Spec returns the kind's row of ActionSpecs, if it has one.
@@ -187,6 +204,9 @@ func (k ActionKind) Spec() (spec ActionSpec, known bool) {
 	}
 	return ActionSpecs[i], true
 }
+
+// MakesGood reports whether it pays a payee for a spend that was not paid.
+func (k ActionKind) MakesGood() bool { return k == MakeGood || k == ChargePayer }
 
 // An Action is what an order asks for.
 type Action struct {
@@ -211,16 +231,17 @@ type Action struct {
 	// Archives makes a recovery accept that confirmations may be lost. It names, by their places,
 	// 2f+1 or more nodes whose archives are all kept, whether or not they are intact.
 	Archives []int `json:"archives,omitzero"`
-	// Handover is the encoded handover that began the epoch which the recovery ends. It travels in the order because
-	// only Byzantine nodes may have it.
+	// Standing is the encoded confirmation of a sync, which shows the number that a device had.
+	Standing []byte `json:"standing,omitzero"`
+	// Plan is the exact state that a recovery goes on from.
+	Plan *Plan `json:"plan,omitzero"`
+	// Handover and Lead mean nothing now. Archives hold orders to recover that have them, and no Plan.
 	Handover []byte `json:"handover,omitzero"`
-	// Lead is how far ahead the committee's clocks were. The recovery accepts blocks that are dated this much further
-	// into the future.
-	Lead Period `json:"lead,omitzero"`
+	Lead     Period `json:"lead,omitzero"`
 
 	Limits []NewLimit `json:"limits,omitzero"`
 	Levy   Levy       `json:"levy,omitzero"`
-	// AtOnce charges one month's dues now, besides those on the first of each month.
+	// AtOnce charges one month's dues now, besides those on the first of each month. Only version 1 of the rules allows it.
 	AtOnce bool      `json:"at_once,omitzero"`
 	To     AccountID `json:"to,omitzero"`
 	Ref    string    `json:"ref,omitzero"`
@@ -245,7 +266,9 @@ func (a Action) Identity() (name, terms ShortHash, once bool) {
 		named.Account, once = a.Account, a.Ref != ""
 	case SetLevy:
 		once = a.Ref != "" && a.AtOnce && a.Levy.Monthly > 0
-	case MakeGood:
+	case ChargeDues:
+		named.Kind, once = SetLevy, a.Ref != "" // A reference that was used under version 1 stays used.
+	case MakeGood, ChargePayer:
 		a.Displaced = false
 		named, once = a, true
 	case OpenAccounts:
@@ -316,7 +339,6 @@ func nameField(a *Action, c *codec.Codec)        { walkText(c, &a.Name, MaxNameB
 func recoveryKeyField(a *Action, c *codec.Codec) { c.Fixed(a.Recovery[:]) }
 func receiveOnlyField(a *Action, c *codec.Codec) { c.Flag(&a.ReceiveOnly) }
 func archivesField(a *Action, c *codec.Codec)    { codec.List(c, &a.Archives, MaxNodes, walkNode) }
-func handoverField(a *Action, c *codec.Codec)    { c.Bytes(&a.Handover, MaxCommandBytes) }
 
 func leadField(a *Action, c *codec.Codec) {
 	codec.Number(c, &a.Lead)
@@ -384,7 +406,7 @@ func (s Sentence) String() string {
 	var text strings.Builder
 	for _, part := range s {
 		if id, ok := part.(AccountID); ok && id == Reserve {
-			part = "the reserve"
+			part = "the cooperative's account"
 		} else if ok {
 			part = "account " + id.String()
 		}
@@ -436,19 +458,4 @@ func sayNewDevice(a *Action) Sentence {
 		s = append(s, ", and take device ", old, " out of use")
 	}
 	return s
-}
-
-func sayRecovery(a *Action) Sentence {
-	s := Sentence{"start the committee afresh as epoch ", a.Committee.Epoch}
-	if a.Lead > 0 {
-		s = append(s, ", with the ledger's time up to ", a.Lead, " ahead")
-	}
-	if len(a.Archives) == 0 {
-		return append(s, ", keeping every confirmation")
-	}
-	var names []string
-	for _, place := range a.Archives {
-		names = append(names, a.Committee.Nodes[place].Name)
-	}
-	return append(s, ", LOSING every confirmed payment that is in none of the archives of ", strings.Join(names, ", "))
 }

@@ -2,8 +2,10 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 // An Amount is a number of minor units: 1250 is shown as 12.50.
@@ -21,10 +23,25 @@ func (a Amount) String() string {
 	return fmt.Sprintf("%s%d.%02d", sign, units/100, units%100)
 }
 
-// ParseAmount reads an amount as people type it: 12, 12.5 or 12.50.
+// groupMarks may stand between the groups of a number's digits.
+const groupMarks = ".,' \u2019\u00a0\u2009\u202f"
+
+// ParseAmount reads an amount as people and spreadsheets write it: 12, .5, 12.50, 12,50, 1,250.00, 1.250,00 or 1 250.
+// It refuses 1,500 and 1.500, which mean one thing in some countries and another in the rest.
 func ParseAmount(s string) (Amount, error) {
-	whole, cents, hasPoint := strings.Cut(strings.TrimSpace(s), ".")
-	if !isDigits(whole) || hasPoint && (!isDigits(cents) || len(cents) > 2) {
+	whole, point, cents := strings.TrimSpace(s), "", ""
+	if i := strings.LastIndexAny(whole, ".,"); i >= 0 && len(whole)-i <= len(".00") {
+		whole, point, cents = whole[:i], whole[i:i+1], whole[i+1:]
+	}
+	if i := strings.IndexAny(whole, groupMarks); i >= 0 {
+		mark, _ := utf8.DecodeRuneInString(whole[i:])
+		if groups := strings.Split(whole, string(mark)); string(mark) != point && areGroups(groups) {
+			if whole = strings.Join(groups, ""); len(groups) == 2 && point == "" && (mark == '.' || mark == ',') {
+				return 0, Errorf(BadAmount, "%q could be thousands or decimals; write it like %s or %s.%.2s", s, whole, groups[0], groups[1])
+			}
+		}
+	}
+	if !isDigits(whole + cents) {
 		return 0, Errorf(BadAmount, "%q is not an amount; write it like 12.50", s)
 	}
 	units, err := strconv.ParseInt(whole+(cents + "00")[:2], 10, 64)
@@ -32,6 +49,26 @@ func ParseAmount(s string) (Amount, error) {
 		return 0, Errorf(BadAmount, "%s is too large; the most is %s", s, MaxAmount)
 	}
 	return Amount(units), nil
+}
+
+// ParseSignedAmount is ParseAmount for a balance or a change, which may begin with a sign.
+func ParseSignedAmount(s string) (Amount, error) {
+	s = strings.TrimSpace(s)
+	for _, minus := range []string{"-", "\u2212"} {
+		if rest, found := strings.CutPrefix(s, minus); found {
+			amount, err := ParseAmount(rest)
+			return -amount, err
+		}
+	}
+	return ParseAmount(strings.TrimPrefix(s, "+"))
+}
+
+// areGroups reports whether digits are grouped in threes, or as in India: in twos, before the last three.
+func areGroups(groups []string) bool {
+	first, last, size := groups[0], len(groups)-1, len(groups[1])
+	return isDigits(strings.Join(groups, "")) && len(groups[last]) == 3 && (size == 2 || size == 3) &&
+		first != "" && first[0] != '0' && len(first) <= size &&
+		!slices.ContainsFunc(groups[1:last], func(group string) bool { return len(group) != size })
 }
 
 func isDigits(s string) bool {

@@ -1,6 +1,10 @@
 package protocol
 
-import "ferrowmere.coop/tallyline/internal/platform/codec"
+import (
+	"math/bits"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
 
 // A Block is one height as the archive keeps it: just enough to arrive at the
 // same outcome again. Commands that changed nothing are left out, so rubbish
@@ -71,6 +75,19 @@ func (b *Block) Encode() []byte {
 		size += len(raw) + 3
 	}
 	return codec.Append(make([]byte, 0, size), b.walk)
+}
+
+// Offsets says where each command begins in the block's bytes.
+func (b *Block) Offsets() []int {
+	sizeOf := func(number int) int { return (bits.Len(uint(number)|1) + 6) / 7 }
+	bare, offsets := *b, make([]int, len(b.Commands))
+	bare.Commands, bare.TailKeys = nil, nil
+	end := len(bare.Encode()) - 2*sizeOf(0) + sizeOf(len(b.Commands))
+	for i, raw := range b.Commands {
+		offsets[i] = end + sizeOf(len(raw))
+		end = offsets[i] + len(raw)
+	}
+	return offsets
 }
 
 // DecodeBlock reads a block. Its commands point into raw.

@@ -13,7 +13,7 @@ import (
 
 // NewestRules is the newest version of the rules that this build supports. It supports all the earlier
 // ones too, since old blocks replay under their own. CONTRIBUTING.md says how to add a version.
-const NewestRules = 1
+const NewestRules = 2
 
 // Bylaws are all that governs one epoch, apart from who its nodes are. The charter has the first.
 // Only a handover changes them, so whoever can verify a confirmation also knows the bylaws that it was made under.
@@ -141,7 +141,7 @@ func (b *Bylaws) AllowNext(next *Bylaws) error {
 
 // changesFrom words all that a handover changes, for a steward to read before signing. Given an empty committee, it states everything.
 func (m *Committee) changesFrom(before *Committee) Sentence {
-	return Sentence{cmp.Or(strings.Join(m.changes(before), "; "), "hand over to the same nodes"), ", as epoch ", m.Epoch}
+	return Sentence{cmp.Or(strings.Join(m.changes(before), "; "), "hand over to the same nodes"), " (change number ", m.Epoch, ")"}
 }
 
 func (m *Committee) changes(before *Committee) (changes []string) {
@@ -175,8 +175,8 @@ func (m *Committee) changes(before *Committee) (changes []string) {
 	}
 	say(m.Threshold != before.Threshold || len(m.Stewards) != len(before.Stewards), "let any %d of the %d stewards give orders", m.Threshold, len(m.Stewards))
 	say(m.Threshold < before.Threshold, "let that many signatures carry out earlier orders too, so first withdraw any that were declined")
-	say(m.GrantLifetime != before.GrantLifetime, "let new grants last %s", m.GrantLifetime)
-	say(m.ClaimWindow != before.ClaimWindow, "give new grants a claim window of %s", m.ClaimWindow)
+	say(m.GrantLifetime != before.GrantLifetime, "let a device pay for %s after each top-up", m.GrantLifetime)
+	say(m.ClaimWindow != before.ClaimWindow, "let a new hold be advanced after %s", m.ClaimWindow)
 	say(m.AdvancePercent != before.AdvancePercent, "cap advances at %d%% of a credit limit", m.AdvancePercent)
 	say(m.SealKey != before.SealKey, "have receipts opened by the secret whose public key is %s", m.SealKey)
 	say(m.Rules != before.Rules, "move the ledger to version %d of the rules, for good", m.Rules)

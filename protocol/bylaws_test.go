@@ -134,16 +134,16 @@ func TestARecoveryThatWouldChangeTheBylawsIsPassedOver(t *testing.T) {
 
 func TestEveryChangeToTheBylawsIsPutInWords(t *testing.T) {
 	for want, change := range map[string]func(*Committee){
-		"hand over to the same nodes, as epoch 1":  func(*Committee) {},
-		"a new committee of 7 nodes":               func(m *Committee) { m.Nodes[3].API = "elsewhere:1" },
-		`remove the steward "steward 2"`:           func(m *Committee) { m.Stewards = m.Stewards[:2] },
-		`make "steward 0" a steward, with the key`: func(m *Committee) { m.Stewards[0].Key = fixture.Public("thief") },
-		"let any 1 of the 3 stewards":              func(m *Committee) { m.Threshold = 1 },
-		"let new grants last 28 days":              func(m *Committee) { m.GrantLifetime *= 2 },
-		"a claim window of 1s":                     func(m *Committee) { m.ClaimWindow = 1000 },
-		"cap advances at 0%":                       func(m *Committee) { m.AdvancePercent = 0 },
-		"have receipts opened by":                  func(m *Committee) { m.SealKey[0]++ },
-		"version 2 of the rules":                   func(m *Committee) { m.Rules++ },
+		"hand over to the same nodes (change number 1)":  func(*Committee) {},
+		"a new committee of 7 nodes":                     func(m *Committee) { m.Nodes[3].API = "elsewhere:1" },
+		`remove the steward "steward 2"`:                 func(m *Committee) { m.Stewards = m.Stewards[:2] },
+		`make "steward 0" a steward, with the key`:       func(m *Committee) { m.Stewards[0].Key = fixture.Public("thief") },
+		"let any 1 of the 3 stewards":                    func(m *Committee) { m.Threshold = 1 },
+		"let a device pay for 28 days after each top-up": func(m *Committee) { m.GrantLifetime *= 2 },
+		"hold be advanced after 1s":                      func(m *Committee) { m.ClaimWindow = 1000 },
+		"cap advances at 0%":                             func(m *Committee) { m.AdvancePercent = 0 },
+		"have receipts opened by":                        func(m *Committee) { m.SealKey[0]++ },
+		"version 2 of the rules":                         func(m *Committee) { m.Rules++ },
 	} {
 		next := coop.Committee().Next()
 		change(next)

@@ -103,32 +103,15 @@ func TestNothingSignedInALostEpochCountsInTheOneThatTookItsNumberAndKeys(t *test
 	}
 	lost := fixture.Must(coop.Follow(began(false)))
 	next := confirm(Result{Committee: fixture.Committee(2, 7)}, Outcome{Epoch: 1, Height: 20}, 1, began(false))
-	nomination := &Nomination{Handover: *next}
-	nomination.Sign(lost.EpochID(1), fixture.NodeKey(1, 0))
+	motion := &Motion{Order: *plannedOrder(1), Handover: *next}
+	motion.Endorse(lost.EpochID(1), fixture.NodeKey(1, 0))
 	for roster, want := range map[*Roster]Code{lost: OK, fixture.Must(coop.Follow(began(true))): BadSignature} {
 		_, err := roster.Follow(*next)
 		fixture.WantCode(t, err, want)
-		_, err = roster.VerifyNomination(nomination.Encode())
+		err = roster.VerifyMotion(motion)
 		fixture.WantCode(t, err, want)
 	}
 	require.Zero(t, lost.EpochID(2))
-}
-
-func TestANominationCountsOnlyFromNodesInTheirOwnEpoch(t *testing.T) {
-	nominate := func(epoch uint32, signer int) *Nomination {
-		m := &Nomination{Handover: Confirmation{Certificate: Certificate{Outcome: Outcome{Epoch: epoch, Height: 9}}}, Archives: []int{2, 3}}
-		m.Sign(coop.Ledger, fixture.NodeKey(0, signer))
-		return m
-	}
-	good, altered, doubled := nominate(0, 6), nominate(0, 6), nominate(0, 6)
-	require.Equal(t, good, fixture.Must(coop.VerifyNomination(good.Encode())))
-	_, err := coop.VerifyNomination(good.Encode()[1:])
-	require.Error(t, err)
-	altered.Archives, doubled.Signatures = nil, slices.Repeat(doubled.Signatures, 2)
-	for m, code := range map[*Nomination]Code{nominate(1, 6): BadProof, nominate(0, 7): BadProof, altered: BadSignature, doubled: BadSignature} {
-		_, err = coop.VerifyNomination(m.Encode())
-		fixture.WantCode(t, err, code)
-	}
 }
 
 func TestEvidenceIsNeverTakenForACommandNorACommandForEvidence(t *testing.T) {

@@ -67,8 +67,11 @@ func (o *Order) Ends(present *Committee) bool {
 }
 
 // Passes reports whether a verified order may go to the ledger in a block with the given time. For any other
-// command the order is nil, and passes.
+// command the order is nil, and passes. An order to recover is for frozen nodes, who make its block themselves.
 func (o *Order) Passes(present *Committee, now Time) bool {
+	if o != nil && o.Action.Kind == Recover && present.Rules >= 2 {
+		return false
+	}
 	return !o.Ends(present) || o.Cleared(present, now)
 }
 

@@ -59,17 +59,24 @@ func walkAmount(c *codec.Codec, a *Amount) {
 }
 
 func walkText(c *codec.Codec, s *string, most int) {
-	b := []byte(*s)
-	c.Bytes(&b, most)
-	if c.Reading() {
-		*s = string(b)
-		c.Require(printable(*s), "a text has control characters or is not UTF-8")
+	if !c.Reading() {
+		c.Length(len(*s), most)
+		c.SetBuffer(append(c.Buffer(), *s...))
+		return
 	}
+	var b []byte
+	if c.Bytes(&b, most); len(b) > 0 {
+		*s = string(b)
+	}
+	c.Require(printable(*s), "a text has control characters or is not UTF-8")
 }
 
 // printable keeps out of names and references what could hijack a terminal.
 func printable(s string) bool {
-	return utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool {
+	for len(s) > 0 && ' ' <= s[0] && s[0] <= '~' { // Every reference passes here, and nearly all are ASCII.
+		s = s[1:]
+	}
+	return s == "" || utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool {
 		return unicode.IsControl(r) || unicode.Is(unicode.Bidi_Control, r)
 	})
 }

@@ -154,6 +154,7 @@ type Verifier struct {
 	sealKeys []PublicKey // for each epoch up to its own, what the tails of receipts are sealed to
 	seals    []BoxSecret // and the secret that opens them
 	tailKeys *[]TailKey  // in VerifyBlock, those still to be used; they take the place of the secrets
+	roster   *Roster     // up to its own epoch
 	archived bool
 }
 
@@ -241,9 +242,15 @@ func (vr Verifier) verifyOrder(o *Order) (id Hash, err error) {
 	if spec, _ := o.Action.Kind.Spec(); spec.Since > vr.Rules {
 		return id, errLaterRules
 	}
+	if o.Action.AtOnce && vr.Rules >= 2 { // Nothing could tell whether a repeat of it was meant to decide the rates again.
+		return id, Errorf(NotAllowed, "one order no longer both sets the dues and charges a month; set the rates alone, and charge with `tallyline levy charge`")
+	}
 	message := o.message(vr.Ledger)
 	if !vr.archived {
 		err = o.verify(vr.Ledger, message)
+	}
+	if err == nil && !vr.archived && o.Action.Kind == RegainDevice {
+		err = vr.roster.verifyStanding(&o.Action)
 	}
 	return HashOf(message), err
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -81,6 +82,11 @@ func levyField(a *Action, c *codec.Codec) {
 	c.Flag(&a.AtOnce)
 }
 
+func chargeField(a *Action, c *codec.Codec) {
+	walkAmount(c, &a.Amount)
+	refuseUnless(c, 0 < a.Amount && a.Amount <= MaxMonthly, BadAmount, "a charge of dues is from 0.01 to 1000000.00")
+}
+
 func limitsField(a *Action, c *codec.Codec) {
 	codec.List(c, &a.Limits, MaxNewLimits, func(l *NewLimit, c *codec.Codec) {
 		codec.Number(c, &l.Account)
@@ -121,7 +127,7 @@ func ParseClaim(text string) (id SpendID, sale ShortHash, err error) {
 	}
 	digits, _ := hex.DecodeString(parts[2])
 	if copy(sale[:], digits); ClaimName(id, sale) != text {
-		return id, sale, Errorf(Malformed, "%q is mistyped; read the claim number off the payee's till again", text)
+		return id, sale, Errorf(Malformed, "%q is mistyped; read the receipt number off the payee's till again", text)
 	}
 	return id, sale, nil
 }
@@ -137,6 +143,10 @@ func sayLevy(a *Action) Sentence {
 		s = append(s, ", and charge one month now, which comes to nothing")
 	}
 	return append(s, sayRef(a)...)
+}
+
+func sayCharge(a *Action) Sentence {
+	return append(Sentence{"charge every member ", a.Amount, " of dues now, on top of any already charged"}, sayRef(a)...)
 }
 
 func sayRef(a *Action) Sentence {
@@ -159,9 +169,6 @@ func sayLimits(a *Action) Sentence {
 
 func sayPayOut(a *Action) Sentence {
 	s := Sentence{"pay ", a.Amount, " from ", a.Account, " to ", a.To}
-	if a.Account == Reserve {
-		s[3] = "the cooperative's account"
-	}
 	if a.Ref != "" {
 		s = append(s, ", with the reference ", quoted(a.Ref))
 	}
@@ -170,8 +177,11 @@ func sayPayOut(a *Action) Sentence {
 
 func sayMakeGood(a *Action) Sentence {
 	s := Sentence{"pay ", a.Amount, " from the cooperative's account to ", a.To, ", to make good the unpaid payment ", a.Spend.Device, ":", a.Spend.Seq}
+	if a.Kind == ChargePayer {
+		s = slices.Replace(s, 2, 3, " from the payer, ", any(a.Account), ", to ")
+	}
 	if a.Sale != (ShortHash{}) {
-		s = append(s, ", whose claim number is ", ClaimName(a.Spend, a.Sale))
+		s = append(s, ", whose receipt number is ", ClaimName(a.Spend, a.Sale))
 	}
 	if a.Displaced {
 		s = append(s, ", on the stewards' word that another payment was confirmed under that number")

@@ -64,13 +64,18 @@ func listCommittee(a *Action) []Table {
 	}
 	settings := Table{Columns: []string{"Setting", "From the handover on"}, Rows: [][]any{
 		{"Stewards who must sign", m.Threshold},
-		{"Grants last", m.GrantLifetime},
-		{"Claim window", m.ClaimWindow},
+		{"A top-up lasts", m.GrantLifetime},
+		{"A hold may be advanced after", m.ClaimWindow},
 		{"Cap on advances", fmt.Sprintf("%d%%", m.AdvancePercent)},
 		{"Receipts are sealed to", m.SealKey},
 		{"Version of the rules", m.Rules},
 	}}
-	if a.Kind == Recover {
+	if a.Kind == Recover && a.Plan != nil {
+		settings.Rows = append(settings.Rows, []any{"Goes on from the outcome", a.Plan.Base.Outcome}, []any{"Its time, in milliseconds", int64(a.Plan.Base.Time)}, []any{"Rank", a.Plan.Rank})
+		for _, ticket := range a.Plan.Tickets {
+			settings.Rows = append(settings.Rows, []any{"A frozen node's ticket", ticket})
+		}
+	} else if a.Kind == Recover {
 		settings.Rows = append(settings.Rows, []any{"Hash of the handover that it follows", digest(a.Handover)})
 	}
 	return []Table{addresses, keys, stewards, settings}

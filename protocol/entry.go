@@ -6,6 +6,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
@@ -65,26 +66,31 @@ func (e *Entry) CheckUnder(rules int) error {
 }
 
 // ShortHash names the entry without showing it.
-func (e *Entry) ShortHash() ShortHash { return HashOf(AppendEntry(nil, e, 0)).ShortHash() }
+func (e *Entry) ShortHash() ShortHash {
+	var buf [96]byte
+	return HashOf(AppendEntry(buf[:0], e, 0)).ShortHash()
+}
 
 func (e *Entry) noted() bool {
 	return e.Ref != "" || e.Refund != SpendID{} || e.GrantedAt != 0 || e.Extension != ""
 }
 
+// walkNote is for a line of a statement, which has the rest of its entry in another form.
 func (e *Entry) walkNote(c *codec.Codec) {
-	walkText(c, &e.Ref, MaxRefBytes)
-	if codec.Number(c, &e.Refund.Device); e.Refund.Device != 0 {
-		codec.Number(c, &e.Refund.Seq)
-	} else {
-		codec.Number(c, &e.GrantedAt)
+	if !c.Reading() {
+		c.SetBuffer(e.appendNote(c.Buffer()))
+	} else if c.Err() == nil {
+		rest, err := e.peekNote(c.Buffer())
+		c.SetBuffer(rest)
+		c.Fail(err)
+		c.Require(printable(e.Ref) && (e.Extension == "" || e.Extension.wellFormed()), "a spend's note is garbled")
+		e.detach()
 	}
-	e.Extension.walk(c)
-	c.Require(e.noted(), "a spend's note is empty")
 }
 
 // ParseSpend reads the name of a spend, as statements show it.
 func ParseSpend(text string) (SpendID, error) {
-	number, place, _ := strings.Cut(strings.TrimSpace(text), ":")
+	number, place, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(text), "#"), ":") // exports write #3:17
 	device, deviceErr := strconv.ParseUint(number, 10, 32)
 	seq, seqErr := strconv.ParseUint(place, 10, 63)
 	if deviceErr != nil || seqErr != nil || device == 0 || seq == 0 {
@@ -109,24 +115,74 @@ func AppendEntry(b []byte, e *Entry, previous int64) []byte {
 	b = binary.AppendVarint(b, e.Time-previous)
 	b = binary.AppendUvarint(b, uint64(e.To))
 	if head&1 != 0 {
-		b = append(b, encodeNote(*e)...)
+		b = e.appendNote(b)
 	}
 	return b
 }
 
-// encodeNote and readNote work on copies, so that only an entry with a note
-// escapes to the heap.
-func encodeNote(e Entry) []byte { return encode(e.walkNote) }
+func (e *Entry) appendNote(b []byte) []byte {
+	b = append(binary.AppendUvarint(b, uint64(len(e.Ref))), e.Ref...)
+	if b = binary.AppendUvarint(b, uint64(e.Refund.Device)); e.Refund.Device != 0 {
+		b = binary.AppendUvarint(b, e.Refund.Seq)
+	} else {
+		b = binary.AppendUvarint(b, uint64(e.GrantedAt))
+	}
+	return append(binary.AppendUvarint(b, uint64(len(e.Extension))), e.Extension...)
+}
 
-func readNote(b []byte, e Entry) (_ Entry, rest []byte, err error) {
-	c := codec.Reader(b)
-	e.walkNote(c)
-	return e, c.Buffer(), withCode(c.Err())
+// peekNote reads a note into an entry that has none.
+func (e *Entry) peekNote(b []byte) (rest []byte, err error) {
+	if e.Ref, b, err = peekText(b, MaxRefBytes); err != nil {
+		return nil, err
+	}
+	device, n := codec.Uvarint(b)
+	number, m := codec.Uvarint(b[n:])
+	if n == 0 || m == 0 || device > math.MaxUint32 || number > codec.MaxNumber {
+		return nil, errBadEntry
+	} else if device != 0 {
+		e.Refund = SpendID{DeviceID(device), number}
+	} else {
+		e.GrantedAt = Time(number)
+	}
+	extension, rest, err := peekText(b[n+m:], maxExtensionBytes)
+	if e.Extension = Extension(extension); err == nil && !e.noted() {
+		return nil, errBadEntry
+	}
+	return rest, err
+}
+
+// peekText reads a length and that many bytes, as a string that shares b's memory.
+func peekText(b []byte, most uint64) (text string, rest []byte, err error) {
+	if len(b) > 0 && b[0] == 0 {
+		return "", b[1:], nil
+	}
+	size, n := codec.Uvarint(b)
+	if size > most && size <= codec.MaxNumber {
+		return "", nil, errLongNote
+	} else if n == 0 || size > uint64(len(b)-n) {
+		return "", nil, errBadEntry
+	}
+	return unsafe.String(&b[n], size), b[n+int(size):], nil
+}
+
+// detach gives the entry copies of the texts that it was peeking at.
+func (e *Entry) detach() {
+	e.Ref, e.Extension = strings.Clone(e.Ref), Extension(strings.Clone(string(e.Extension)))
 }
 
 // ReadEntry decodes and checks the entry at the front of b, into e. On the way
 // in, e.Time must be the previous entry's time, or 0.
 func ReadEntry(b []byte, e *Entry) (rest []byte, err error) {
+	rest, err = PeekEntry(b, e)
+	if e.detach(); err != nil {
+		return nil, err
+	}
+	return rest, e.Check()
+}
+
+// PeekEntry is ReadEntry without the Check, and allocates nothing. The entry's Ref and
+// Extension share b's memory, so b must not change while they are in use.
+func PeekEntry(b []byte, e *Entry) (rest []byte, err error) {
 	head, n := codec.Uvarint(b)
 	step, m := codec.Uvarint(b[n:])
 	to, k := codec.Uvarint(b[n+m:])
@@ -137,14 +193,15 @@ func ReadEntry(b []byte, e *Entry) (rest []byte, err error) {
 	e.To, e.Amount, e.Ref, e.Refund, e.GrantedAt, e.Extension = AccountID(to), Amount(head>>1), "", SpendID{}, 0, ""
 	e.Time += int64(step>>1) ^ -int64(step&1)
 	if head&1 != 0 {
-		if *e, b, err = readNote(b, *e); err != nil {
-			return nil, err
-		}
+		return e.peekNote(b)
 	}
-	return b, e.Check()
+	return b, nil
 }
 
-var errBadEntry = Errorf(Malformed, "cannot read the message: an entry is cut short or garbled")
+var (
+	errBadEntry = unreadable(Malformed, "an entry is cut short or garbled")
+	errLongNote = unreadable(TooLarge, "an entry's note is too long")
+)
 
 func (e *Entry) walk(c *codec.Codec) {
 	if !c.Reading() {

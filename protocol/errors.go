@@ -96,7 +96,7 @@ var verdicts = []struct {
 	{BadTail, "the device sealed rubbish into the receipt, and is barred; ask the stewards"},
 	{AlreadyConfirmed, "the device's log is already confirmed that far; see the statement"},
 	{StaleRequest, "the device has made a newer request; sync again"},
-	{Held, "the device's grant has expired and cannot be renewed; surrender it, and sync for a new one"},
+	{Held, "the device's grant cannot be renewed, since it has expired or the account is closed; surrender it, and sync for a new one"},
 	{NoCredit, "the account has no free credit; sync or surrender its other devices, or ask for a higher limit; if payments wait though it has some, see `tallyline device honour --help`"},
 	{Barred, "the device is barred for cheating and gets no refill; replace it"},
 	{Lost, "the device was reported lost or retired, and has stopped paying; add it again as a new device"},
@@ -108,7 +108,7 @@ var verdicts = []struct {
 	{TooManyDevices, "the account has no place for another device; retire one or report it lost"},
 	{AlreadyEnrolled, "that device is already on the account"},
 	{OrderExpired, "the order has expired, or expires more than 30 days ahead; if it was sent before, look whether it took effect, and otherwise draft it again"},
-	{LedgerFull, "the ledger cannot hold more accounts, devices or credit"},
+	{LedgerFull, "the ledger cannot hold more accounts, devices or credit; if this epoch's numbers are used up, any change of the committee or the bylaws brings more"},
 	{BadCommittee, "the order does not follow from the present committee and its bylaws, which another order may have changed; draft it again"},
 	{TooManyOrders, "this key has given too many orders lately, so this one will never take effect; wait a day, or ask the stewards"},
 	{CapReached, "the device has paid all that its cap allows in 24 hours; sync again later, or raise the cap with the recovery key"},
@@ -126,7 +126,7 @@ var verdicts = []struct {
 	{Superseded, "since this order was drafted, another has decided the same thing, the stewards have changed, blocks have been lost or a number in it has been given out, so it will never take effect; if you still want it, check whose its numbers are now, and give it afresh"},
 	{Repeated, ""},
 	{NameUsed, "something else has been done under that reference, or with that recovery key, so this was not; " +
-		"a new one would pay, charge or open once more; to correct only the rates of dues, set them without charging a month"},
+		"a new one would pay, charge or open once more"},
 	{Malformed, "that is malformed: it cannot be read, or it names a block that there has not been"},
 	{KeyContested, "the stewards have lately tried to replace this account's recovery key, so for up to 30 days only they can; ask them"},
 }

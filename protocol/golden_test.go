@@ -22,7 +22,7 @@ var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 
 const vectorsFile = "testdata/vectors.json"
 
-var coop = fixture.New("Test Exchange", 7)
+var coop = fixture.NewUnder(1, "Test Exchange", 7) // The released vectors depend on its charter.
 
 func sampleLog() *fixture.Log {
 	log := &fixture.Log{Coop: coop, Device: 7, Key: fixture.Key("phone")}
@@ -107,7 +107,9 @@ func vectors(t testing.TB) map[string][]byte {
 	synced := confirm(result, firstOutcome, 7).Encode()
 	updateQuery, _, update := sampleUpdate(0, 3, 6)
 	grant := confirm(grantOf(log, 3, 500), firstOutcome, 6)
-	handover := confirm(Result{Committee: fixture.Committee(1, 4)}, firstOutcome, 1)
+	successor := fixture.Committee(1, 4)
+	successor.Rules = 1
+	handover := confirm(Result{Committee: successor}, firstOutcome, 1)
 	next := &Confirmation{Result: Result{Command: ShortHash{5}, Code: Paused}}
 	next.Certificate = coop.Certify(Outcome{Epoch: 1, Height: 10, Time: fixture.Founded, Results: next.Result.Leaf()}, 3, *handover)
 	framed := "tally1:" + base64.RawURLEncoding.EncodeToString(grant.Encode())

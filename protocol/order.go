@@ -29,7 +29,7 @@ type Order struct {
 	Nonce ShortHash `json:"nonce"`
 	// Seen is the newest block that the drafter knew of. The order is void once a later block has decided the same thing.
 	Seen Point `json:"seen"`
-	// Offline says that it was drafted with no network, DraftLife before it expires. It may then name accounts and devices that are newer than Seen.
+	// Offline says that it was drafted with no network, DraftLife before it expires. Under version 1 of the rules, it may then name accounts and devices that are newer than Seen.
 	Offline    bool          `json:"offline,omitzero"`
 	Expires    Time          `json:"expires"`
 	Action     Action        `json:"action"`
@@ -135,8 +135,8 @@ func (o *Order) verify(ledger Hash, message []byte) error {
 		if err := a.Committee.Check(); err != nil {
 			return err
 		}
-		if len(a.Archives) > 0 && !a.Committee.isQuorum(a.Archives) {
-			return Errorf(BadCommittee, "a recovery keeps the archives of at least %d different nodes", a.Committee.Quorum())
+		if err := a.checkRecovery(); err != nil {
+			return err
 		}
 	}
 	if slices.ContainsFunc(slices.Concat(o.Submitted, o.Clearances), func(k Clearance) bool { return !k.Clears(ledger, o) }) {

@@ -48,19 +48,6 @@ func TestARecoveryKeepsTheArchivesOfAQuorumOfDifferentNodes(t *testing.T) {
 	}
 }
 
-func TestANominationIsCompleteWithAQuorumThatHasEveryArchiveInIt(t *testing.T) {
-	m := new(Nomination)
-	for i := range 5 {
-		require.False(t, m.Complete(coop.Committee()))
-		m.Sign(coop.Ledger, fixture.NodeKey(0, i))
-	}
-	require.NoError(t, errOf(coop.VerifyNomination(m.Encode())))
-	for place, complete := range map[int]bool{4: true, 5: false, 7: false} {
-		m.Archives = []int{0, place}
-		require.Equal(t, complete, m.Complete(coop.Committee()))
-	}
-}
-
 func errOf[T any](_ T, err error) error { return err }
 
 func TestNoDeviceCanDemandMoreThanTheLargestShare(t *testing.T) {

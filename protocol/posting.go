@@ -91,17 +91,6 @@ func (p *Posting) SpendLine(seq uint64, e *Entry) Line {
 	return line
 }
 
-// Tell returns the Line and Bounced of the SpendView for q.Spends[i], given that spend's entry e in this run.
-func (p *Posting) Tell(q *Query, i int, e *Entry) (line *Line, bounced bool) {
-	switch {
-	case q.Account != p.Account && q.Account != e.To, len(q.ShortHashes) > 0 && q.ShortHashes[i] != e.ShortHash():
-		return nil, false
-	case p.Bounces(e):
-		return nil, true
-	}
-	return new(p.SpendLine(q.Spends[i].Seq, e)), false
-}
-
 // Shows reports whether one of the posting's lines belongs in an account's
 // statement. An account opened later does not see what once bounced off its id.
 func (p *Posting) Shows(line *Line, account AccountID) bool {

@@ -2,7 +2,6 @@ package protocol_test
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"testing"
 
@@ -65,26 +64,6 @@ func TestALineIsInTheStatementsOfItsPayerAndOfAPayeeThatWasOpen(t *testing.T) {
 		p := []Posting{run, run, run, advance, repayment}[i]
 		shown := slices.DeleteFunc([]AccountID{Reserve, 1, 2, 3}, func(a AccountID) bool { return !p.Shows(&lines[i], a) })
 		require.Equal(t, want, shown, "line %d", i)
-	}
-}
-
-func TestOnlyThePartiesToASpendAreToldOfIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		asker   AccountID
-		seq     uint64
-		hashes  []ShortHash
-		line    *Line
-		bounced bool
-	}{
-		"the payer":            {1, 3, nil, &lines[0], false},
-		"the payee":            {2, 3, []ShortHash{refund.ShortHash()}, &lines[0], false},
-		"another entry's hash": {2, 3, []ShortHash{tooEarly.ShortHash()}, nil, false},
-		"a stranger":           {3, 3, nil, nil, false},
-		"a bounce":             {3, 4, nil, nil, true},
-	} {
-		line, bounced := run.Tell(&Query{Account: c.asker, Spends: []SpendID{{7, c.seq}}, ShortHashes: c.hashes}, 0, new(maps.Collect(run.Run.All())[c.seq]))
-		require.Equal(t, c.line, line, name)
-		require.Equal(t, c.bounced, bounced, name)
 	}
 }
 

@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -182,14 +183,26 @@ func TestAMistypedAccountNumberIsCaught(t *testing.T) {
 }
 
 func TestAmountsAreReadAsPeopleTypeThem(t *testing.T) {
-	for text, want := range map[string]Amount{"12": 1200, "12.5": 1250, "0.07": 7, "10000000000000": MaxAmount} {
+	for text, want := range map[string]Amount{
+		"12": 1200, "12.5": 1250, "0.07": 7, "10000000000000": MaxAmount,
+		".5": 50, "1.": 100, "1,50": 150, "1,250.00": 1250_00, "1.250,5": 1250_50, "1 250": 1250_00, "1\u202f250,00": 1250_00,
+		"1'250.05": 1250_05, "1,250,000": 1250000_00, "1.250.000": 1250000_00, "12,50,000.00": 1250000_00,
+	} {
 		if got, err := ParseAmount(text); got != want || err != nil {
 			t.Errorf("%s is read as %d (%v)", text, got, err)
 		}
 	}
-	for _, text := range []string{"", "-1", "1.234", "1.", "1e3", "1,50", "10000000000000.01", "99999999999999999999"} {
+	for _, text := range []string{
+		"", "-1", "1.234", "1e3", "10000000000000.01", "99999999999999999999", ".", "1,500", "1.2.3", "1,250,00", "1,25.00", "0,250.00",
+		"12 50", "1250,000.00", "1,250 000.00", "1,250.000", "1 250.000", ",250.00", "1,,250.00", "1,2345.00", "12..", "1,250,00,000",
+	} {
 		_, err := ParseAmount(text)
 		fixture.WantCode(t, err, BadAmount)
+	}
+	_, err := ParseAmount("1,500")
+	require.ErrorContains(t, err, "1500 or 1.50")
+	for text, want := range map[string]Amount{"-7.25": -725, "\u22121,250.00": -1250_00, "+40": 40_00, "3": 300} {
+		require.Equal(t, want, fixture.Must(ParseSignedAmount(text)))
 	}
 }
 
@@ -209,12 +222,42 @@ func TestAmountsAndAccountsAreShownAsOnPaper(t *testing.T) {
 	require.Error(t, new(ShortHash).UnmarshalText([]byte(strings.Repeat("x", 32))))
 }
 
-func BenchmarkVerifySyncOf500(b *testing.B) {
+// syncOfPayments has entries as wallets make them: half are typed, and half answer a till's request.
+func syncOfPayments(count int) []byte {
 	log := &fixture.Log{Coop: coop, Device: 1, Key: fixture.Key("a")}
-	for i := range 500 {
-		log.Add(fixture.Spend(AccountID(i*599), Amount(1+i%400)))
+	for i := range count {
+		e := fixture.Spend(AccountID(i*599), Amount(1+i%400))
+		if HashOf(fmt.Append(nil, i))[0]%2 == 0 {
+			e.GrantedAt = fixture.Founded
+		} else {
+			e.Ref = "till-12345-eKq3x9TbwB7K/2.50"
+		}
+		log.Add(e)
 	}
-	raw := log.Sync(1, 500, Request{Number: 1})
+	return log.Sync(1, uint64(count), Request{Number: 1})
+}
+
+func TestVerifyingAllocatesNothingForEachEntry(t *testing.T) {
+	raw := syncOfPayments(500)
+	require.Less(t, testing.AllocsPerRun(10, func() { fixture.Must(coop.Verifier.Verify(raw)) }), 50.0)
+}
+
+func TestABlockSaysWhereItsCommandsAre(t *testing.T) {
+	for _, count := range []int{0, 5, 127, 128} {
+		block := Block{Height: 1 << count, Results: Hash{1}, TailKeys: make([]TailKey, count)}
+		for i := range count {
+			block.Commands = append(block.Commands, bytes.Repeat([]byte{byte(0x40 + i%5)}, []int{1, 127, 128, 16383, 16384}[i%5]))
+		}
+		encoded, offsets := block.Encode(), block.Offsets()
+		require.Len(t, offsets, count)
+		for i, at := range offsets {
+			require.True(t, bytes.HasPrefix(encoded[at:], block.Commands[i]), "command %d of %d", i, count)
+		}
+	}
+}
+
+func BenchmarkVerifySyncOf500(b *testing.B) {
+	raw := syncOfPayments(500)
 	for b.Loop() {
 		if _, err := coop.Verifier.Verify(raw); err != nil {
 			b.Fatal(err)

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -25,6 +26,8 @@ const (
 	QueryBalances  QueryKind = "balances" // Account (the first)
 	QueryInbox     QueryKind = "inbox"    // Since; the clerk may ask too
 	QueryReport    QueryKind = "report"   // Report, Account (the first to look at), Limit, Sort, Names, Accounts
+
+	QueryReference QueryKind = "reference" // Cursor: the name that Action.Identity gives
 )
 
 // A Filter narrows QueryAccounts to accounts that may need a steward's eye.
@@ -157,7 +160,9 @@ func (q *Query) walk(c *codec.Codec, ledger Hash) {
 }
 
 // Encode returns a signed query's bytes.
-func (q *Query) Encode(ledger Hash) []byte { return encode(func(c *codec.Codec) { q.walk(c, ledger) }) }
+func (q *Query) Encode(ledger Hash) []byte {
+	return codec.Append(make([]byte, 0, 256+4*len(q.Spends)), func(c *codec.Codec) { q.walk(c, ledger) })
+}
 
 func (q *Query) message(ledger Hash) []byte { return purpose("query").tagged(ledger, q.walkSigned) }
 
@@ -183,4 +188,15 @@ func VerifyQuery(ledger Hash, raw []byte) (*Query, error) {
 		return nil, Errorf(BadSignature, "the query's signature is not valid")
 	}
 	return q, nil
+}
+
+// CursorAt returns the Cursor at which a statement, read newest first, goes on with the lines of a height. Only nodes with rules 2 know it.
+func CursorAt(height uint64) []byte { return binary.BigEndian.AppendUint64([]byte{0}, height) }
+
+// HeightOfCursor undoes CursorAt.
+func HeightOfCursor(cursor []byte) (height uint64, ok bool) {
+	if len(cursor) != 9 || cursor[0] != 0 {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(cursor[1:]), true
 }

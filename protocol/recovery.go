@@ -71,21 +71,63 @@ func ParseRecoveryKey(text string) (k RecoveryKey, err error) {
 	if len(words) != RecoveryWords {
 		return k, Errorf(BadRecoveryKey, "a recovery key has %d words, and this has %d", RecoveryWords, len(words))
 	}
-	start := func(word string) string { return word[:min(len(word), wordPrefix)] }
-	b := make([]byte, RecoveryWords*wordBits/8)
+	var numbers [RecoveryWords]int
 	for i, word := range words {
-		n := slices.IndexFunc(bip39.EnglishWordList, func(listed string) bool { return start(listed) == start(word) })
-		if n < 0 {
-			return k, Errorf(BadRecoveryKey, "word %d of the recovery key is mistyped; compare it with the paper again", i+1)
+		numbers[i] = slices.IndexFunc(bip39.EnglishWordList, func(listed string) bool { return startOf(listed) == startOf(word) })
+		if numbers[i] < 0 {
+			return k, mistyped(i)
 		}
+	}
+	k, ok := recoveryKeyOf(numbers)
+	if ok {
+		return k, nil
+	} else if places := slips(numbers); len(places) == 1 {
+		return RecoveryKey{}, mistyped(places[0])
+	}
+	return RecoveryKey{}, Errorf(BadRecoveryKey, "a word of the recovery key is wrong or out of order; compare them with the paper again")
+}
+
+// The wallet reads the word's number from this message, and the count of words from the one above.
+func mistyped(place int) error {
+	return Errorf(BadRecoveryKey, "word %d of the recovery key is mistyped; compare it with the paper again", place+1)
+}
+
+func startOf(word string) (start [wordPrefix]byte) {
+	copy(start[:], word)
+	return start
+}
+
+// recoveryKeyOf takes each word's place in the list, and reports whether the checksum fits.
+func recoveryKeyOf(numbers [RecoveryWords]int) (k RecoveryKey, ok bool) {
+	b := make([]byte, RecoveryWords*wordBits/8)
+	for i, n := range numbers {
 		for j := range wordBits {
 			bit := i*wordBits + j
 			b[bit/8] |= byte(n>>(wordBits-1-j)&1) << (7 - bit%8)
 		}
 	}
 	copy(k.Seed[:], b)
-	if k.Account = AccountID(binary.BigEndian.Uint32(b[len(k.Seed):]) ^ k.mask()); !slices.Equal(b, k.bytes()) {
-		return RecoveryKey{}, Errorf(BadRecoveryKey, "a word of the recovery key is wrong or out of order; compare them with the paper again")
+	k.Account = AccountID(binary.BigEndian.Uint32(b[len(k.Seed):]) ^ k.mask())
+	return k, slices.Equal(b, k.bytes())
+}
+
+// slips returns the places where one other letter would make the checksum fit. A wrong letter often gives another word of the list.
+func slips(numbers [RecoveryWords]int) (places []int) {
+	for i, typed := range numbers {
+		for n, word := range bip39.EnglishWordList {
+			differences, start := 0, startOf(bip39.EnglishWordList[typed])
+			for j, letter := range startOf(word) {
+				if letter != start[j] {
+					differences++
+				}
+			}
+			if mended := numbers; differences == 1 {
+				mended[i] = n
+				if _, ok := recoveryKeyOf(mended); ok {
+					places = append(places, i)
+				}
+			}
+		}
 	}
-	return k, nil
+	return places
 }

@@ -48,6 +48,13 @@ func TestAWrongMissingOrMisplacedWordIsRefused(t *testing.T) {
 	}
 }
 
+func TestAMistypedWordIsNamedEvenIfItIsAnotherOfTheList(t *testing.T) {
+	for slip, want := range map[[2]string]string{{"mail", "maix"}: "word 2 ", {"mail", "main"}: "word 2 ", {"silk", "milk"}: "word 9 ", {"hip", "tip"}: "word 7 "} {
+		_, err := ParseRecoveryKey(strings.Replace(sampleRecovery.Text(), slip[0], slip[1], 1))
+		require.ErrorContains(t, err, want)
+	}
+}
+
 func TestSecretsAreDrawnAtRandom(t *testing.T) {
 	if key, secret := NewRecoveryKey(7), NewBoxSecret(); key.Account != 7 || key == NewRecoveryKey(7) || secret == NewBoxSecret() {
 		t.Error("two secrets are the same, or the account is left out")

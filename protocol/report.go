@@ -16,6 +16,7 @@ const (
 	InArrears   ReportKind = "arrears"
 	WithBarred  ReportKind = "barred"
 	WithLost    ReportKind = "lost"
+	Unsettled   ReportKind = "closed"
 	Namesakes   ReportKind = "namesakes" // the accounts that share a NameKey with one of the query's Names
 	Chosen      ReportKind = "chosen"    // those of the query's Accounts that are members', in its order and on one page
 	TradeReport ReportKind = "trade"     // months, and no accounts
@@ -43,13 +44,13 @@ var ReportSpecs = []ReportSpec{{
 		return left, v.Balance < 0 && left <= v.SetLimit/10 && !v.Closed
 	},
 }, {
-	Dormant, "Dormant", "Open accounts whose devices have had no refill for 90 days, or ever. Those with a device that only receives are left out.", "On devices", "balance",
+	Dormant, "Dormant", "Accounts that have been open for 90 days, and whose devices have had no top-up in that time. Those with a device that only receives are left out.", "On devices", "balance",
 	func(v *AccountView) (Amount, bool) {
 		till := slices.ContainsFunc(v.Devices, func(d DeviceView) bool { return d.ReceiveOnly && !d.Lost })
-		return v.Escrow, v.LastUsed().Add(dormantAfter) <= v.Time && !v.Closed && !till
+		return v.Escrow, max(v.Opened, v.LastUsed()).Add(dormantAfter) <= v.Time && !v.Closed && !till
 	},
 }, {
-	InArrears, "In arrears", "Accounts that owe more dues than their free credit can pay.", "Dues owed", "-amount",
+	InArrears, "In arrears", "Accounts that owe more dues than they have free.", "Dues owed", "-amount",
 	func(v *AccountView) (Amount, bool) { return v.DuesOwed, v.InArrears() },
 }, {
 	WithBarred, "Barred", "Accounts with a device that was barred for cheating.", "On barred devices", "-amount",
@@ -57,9 +58,14 @@ var ReportSpecs = []ReportSpec{{
 		return v.escrowOf(func(d *DeviceView) bool { return d.BarredAt > 0 })
 	},
 }, {
-	WithLost, "Credit on lost devices", "Accounts with credit still set aside for a device that was reported lost.", "On lost devices", "-amount",
+	WithLost, "Money on lost devices", "Accounts with money still set aside for a device that was reported lost.", "On lost devices", "-amount",
 	func(v *AccountView) (Amount, bool) {
 		return v.escrowOf(func(d *DeviceView) bool { return d.Lost && d.Escrow > 0 })
+	},
+}, {
+	Unsettled, "Closed, not settled", "Closed accounts that still owe, have money left over, or have some on a device.", "Owes", "-amount",
+	func(v *AccountView) (Amount, bool) {
+		return max(0, v.Debt()), v.Closed && (v.Balance != 0 || v.Advanced+v.DuesOwed+v.Escrow > 0)
 	},
 }}
 
@@ -102,12 +108,27 @@ type ReportRow struct {
 	Closed  bool      `json:"closed,omitzero"`
 }
 
-// A Month is the spends that were confirmed in one month of UTC, refunds too.
+// A Month is what was confirmed in one month of UTC.
 type Month struct {
-	Month  string `json:"month"` // like 2027-01
-	Spends uint64 `json:"spends"`
-	Amount Amount `json:"amount"` // a spend that bounced adds nothing
+	Month      string `json:"month"` // like 2027-01
+	Spends     uint64 `json:"spends"`
+	Amount     Amount `json:"amount"` // of all spends, refunds too; one that bounced adds nothing
+	*Breakdown        // nil under version 1 of the rules
 }
+
+// A Breakdown says what a month's money moved for. A payment to the payer's own account is in none of these.
+type Breakdown struct {
+	Sales   Amount `json:"sales"`
+	Refunds Amount `json:"refunds"`
+	// The rest are the cooperative's own: what it collected, and what it paid from its funds.
+	Dues       Amount `json:"dues"`
+	PaidOut    Amount `json:"paid_out"`
+	WrittenOff Amount `json:"written_off"`
+	MadeGood   Amount `json:"made_good"` // less what it recouped
+}
+
+// Net is the sales less the refunds.
+func (b *Breakdown) Net() Amount { return b.Sales - b.Refunds }
 
 // A Sort is the JSON key of one of a ReportRow's fields. With a minus before it, the largest come first.
 type Sort string

@@ -100,15 +100,16 @@ func (f *Confirmation) Balance(sync []byte) *Amount {
 type Reason uint8
 
 const (
-	NoReason  Reason = iota
-	ForCarry         // its member has set what it carries
-	ForCap           // its cap allows no more
-	ForOthers        // the account's other devices share the credit
-	ForCredit        // it carries only a part of the account's credit
+	NoReason   Reason = iota
+	ForCarry          // its member has set what it carries
+	ForCap            // its cap allows no more
+	ForOthers         // the account's other devices share the credit
+	ForCredit         // it carries only a part of the account's credit
+	ForClosing        // its account is closed
 )
 
 func (r Reason) String() string {
-	return [...]string{"", "carry", "cap", "shared", "credit", string(NewerVersion)}[min(r, ForCredit+1)]
+	return [...]string{"", "carry", "cap", "shared", "credit", string(Closed), string(NewerVersion)}[min(r, ForClosing+1)]
 }
 
 func (s *Standing) walk(c *codec.Codec) {

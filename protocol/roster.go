@@ -85,8 +85,13 @@ func (r *Roster) BeginningOrder() ShortHash {
 	return r.handovers[r.Epoch()-1].Result.Command
 }
 
-// BegunBy reports whether this very order to recover began the newest epoch.
-func (r *Roster) BegunBy(o *Order) bool { return r.BeginningOrder() == o.ID(r.Ledger).ShortHash() }
+// BegunBy reports whether this very order to recover began the newest epoch, or finished the handover that did.
+func (r *Roster) BegunBy(o *Order) bool {
+	if p := o.Action.Plan; p != nil && p.Base.Ends && p.Base.Outcome == r.EpochID(r.Epoch()) {
+		return true
+	}
+	return r.BeginningOrder() == o.ID(r.Ledger).ShortHash()
+}
 
 // Outlived reports whether an order is one to recover, and is stale: the epoch that it would begin was begun by
 // something else, or is over.

@@ -164,7 +164,7 @@ func (r *Roster) BlockVerifier(epoch uint32) (Verifier, error) {
 	if epoch > r.Epoch() {
 		return Verifier{}, Errorf(UnknownCommittee, "the handover that began epoch %d is not known here; a running node gets it from its peers", epoch)
 	}
-	verifier := Verifier{Ledger: r.Ledger, Rules: r.CommitteeOf(epoch).Rules, tailKeys: new([]TailKey)}
+	verifier := Verifier{Ledger: r.Ledger, Rules: r.CommitteeOf(epoch).Rules, tailKeys: new([]TailKey), roster: r.Until(epoch)}
 	for _, m := range r.Until(epoch).committees() {
 		verifier.sealKeys = append(verifier.sealKeys, m.SealKey)
 	}

@@ -46,9 +46,11 @@ func (s *Segment) All() iter.Seq2[uint64, Entry] {
 
 // HeadAt returns the head after entry seq, from First-1 to Last.
 func (s *Segment) HeadAt(seq uint64) Hash {
+	var e Entry
+	var err error
 	head := s.Prev
-	for n, e := range s.All() {
-		if n > seq {
+	for n, b := s.First, s.Data; n <= seq && len(b) > 0; n++ {
+		if b, err = PeekEntry(b, &e); err != nil || e.Check() != nil {
 			break
 		}
 		head = Chain(head, &e)
@@ -69,7 +71,9 @@ func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
 	head, b := s.Prev, s.Data
 	moves = make([]Move, 0, min(s.Count, len(b)))
 	for range s.Count {
-		if b, err = ReadEntry(b, &e); err != nil {
+		if b, err = PeekEntry(b, &e); err != nil {
+			return nil, head, err
+		} else if err = e.Check(); err != nil {
 			return nil, head, err
 		} else if e.Extension != "" && e.Extension.rules() > rules {
 			return nil, head, errLaterRules

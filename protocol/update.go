@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/json"
 	"strings"
+	"sync"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
@@ -46,13 +47,18 @@ func (d *PaidDigest) Add(from AccountID, e *Entry) {
 // Sum returns the digest.
 func (d *PaidDigest) Sum() Hash { return HashOf(d.spends) }
 
+// digestRoom saves a node from growing a buffer for each update, which took longer than the hash.
+var digestRoom = sync.Pool{New: func() any { return new([]byte) }}
+
 // Update sums up the view of a QueryUpdate.
 func (v *View) Update() *Update {
 	u := &Update{Account: *v.Account, Fates: make([]Fate, len(v.Spends)), Rush: v.Rush, Names: v.Names, Stopped: v.Stopped}
 	if v.Statement != nil {
 		u.News = v.Statement.Entries
 	}
-	var paid PaidDigest
+	room := digestRoom.Get().(*[]byte)
+	defer digestRoom.Put(room)
+	paid := PaidDigest{(*room)[:0]}
 	for i := range v.Spends {
 		if line := v.Spends[i].Line; line != nil && line.To == u.Account.Account {
 			u.Fates[i] = Credited
@@ -61,7 +67,7 @@ func (v *View) Update() *Update {
 			u.Fates[i] = Elsewhere
 		}
 	}
-	u.Paid = paid.Sum()
+	u.Paid, *room = paid.Sum(), paid.spends
 	return u
 }
 
@@ -137,4 +143,7 @@ func (m *Movement) walk(c *codec.Codec) {
 }
 
 // Encode returns the update's bytes, which are the same on every honest node.
-func (u *Update) Encode() []byte { return encode(u.walk) }
+func (u *Update) Encode() []byte {
+	about := 600 + 350*len(u.Account.Devices) + 48*len(u.News) + 24*len(u.Names) + len(u.Fates)/4
+	return codec.Append(make([]byte, 0, about), u.walk)
+}

@@ -115,3 +115,27 @@ func TestAnUpdateThatIsOutOfBoundsIsRefused(t *testing.T) {
 		require.Error(t, err, name)
 	}
 }
+
+// BenchmarkAnUpdatesBody is what each of three nodes does for a device after a burst: 500 receipts, and 200 named lines.
+func BenchmarkAnUpdatesBody(b *testing.B) {
+	view := &View{Account: &AccountView{Account: 2, Devices: make([]DeviceView, 4)}, Statement: new(Statement), Names: Names{}}
+	for i := range 500 {
+		e := Entry{To: 2, Amount: Amount(1 + i), Time: 1_800_000_000, Ref: "till-12345-eKq3x9TbwB7K"}
+		if i%2 == 0 {
+			e.Ref, e.GrantedAt = "", fixture.Founded
+		}
+		line := e.Line(AccountID(i*599%50_000), SpendID{DeviceID(i * 400), uint64(i)})
+		if view.Spends = append(view.Spends, SpendView{Confirmed: true, Line: &line}); i < 200 {
+			view.Statement.Entries, view.Names[line.From] = append(view.Statement.Entries, line), "Ada Lindqvist"
+		}
+	}
+	for _, kind := range []QueryKind{QueryUpdate, QueryStatement} {
+		b.Run(string(kind), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				(&Query{Kind: kind}).Body(view)
+			}
+		})
+		view.Account, view.Spends = nil, nil
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
@@ -135,9 +136,9 @@ func TestLong_ATillForStaffIsNeverGivenCredit(t *testing.T) {
 	till := newMember(t, c, "Mill Bakery", 400_00)
 	till.Press("Join with an invitation") // the wrong button: words that are a sheet's may be an invitation that somebody else has used
 	till.paste(till.key.Text())
-	till.See("If you have joined already, use your latest recovery sheet")
-	till.Press("Back", "I have a recovery sheet")
-	till.paste(till.key.Text())
+	till.See("a recovery sheet, not an invitation", "somebody else has used it")
+	till.Inspect("whose-sheet")
+	till.Press("It is my own sheet")
 	till.Tick("It only takes payments")
 	till.Press("Start")
 	till.Until("the first sync", `async () => (await (await import("/common/core.js")).call("view")).receiveOnly`)
@@ -216,13 +217,13 @@ func TestLong_HistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
 	ada := readyMember(t, c, "Ada Thorne", 400_00, "Stall tablet")
 	ferry, orchard, tom := c.OpenAccount("", 0).Account, c.OpenAccount("", 0).Account, c.OpenAccount("", 300_00).Account
 	tomsPhone := c.AddDevice(tom, "", 100_00)
-	ref := fmt.Sprint("Fence mending ", device.TillPrefix, c.Account(ada.key.Account).Devices[1].Device) // from the phone's printed code, so that it is the phone's to refund
+	ref := fmt.Sprint("Fence mending ", sales.TillPrefix, c.Account(ada.key.Account).Devices[1].Device) // from the phone's printed code, so that it is the phone's to refund
 	if _, err := tomsPhone.Spend(device.Bill{To: ada.key.Account, Amount: 45_00, Ref: ref}); err != nil {
 		t.Fatal(err)
 	}
 	c.Sync(tomsPhone)
 
-	ada.Press("See all your credit", "Credit on this device")
+	ada.Press("See all your spending money", "Money on this device")
 	ada.Type("How much", "300")
 	ada.Inspect("carry")
 	ada.Press("Set this amount")
@@ -256,14 +257,14 @@ func TestLong_HistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
 	ada.See("No signal", "On its way", "Confirmed")
 	require.Equal(t, "18.40", ada.Eval(`() => document.getElementById("balance").innerText`), "the balance counts the payment that is only saved")
 	ada.Inspect("home")
-	ada.Press("See all your credit")
+	ada.Press("See all your spending money")
 	ada.See("Stall tablet", "Not confirmed yet", "Credit limit")
 	ada.Inspect("funds")
 	ada.Press("Back", "History")
 	ada.See("Apples")
 	ada.Inspect("history")
 	csv := ada.phone.Download(func() { ada.Press("Export") })
-	if !strings.Contains(csv, "Tom Reed,45.00,Fence mending,") || !strings.Contains(csv, "saved,"+ferry.String()+",,Osier Ferry,-3.20,Crossing,") || strings.Count(csv, "\n") != 5 {
+	if !strings.Contains(csv, "Tom Reed,45.00,Fence mending,") || !strings.Contains(csv, "Payment made,On its way,"+ferry.String()+",,Osier Ferry,-3.20,Crossing,") || strings.Count(csv, "\n") != 5 {
 		t.Errorf("with no signal, the spreadsheet is\n%s", csv)
 	}
 	ada.Press("Tom Reed")

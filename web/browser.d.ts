@@ -3,6 +3,7 @@
 // Some browsers lack these.
 declare const BarcodeDetector: new (options: { formats: string[] }) => { detect(source: ImageBitmapSource): Promise<{ rawValue: string }[]> };
 interface Navigator {
+  audioSession?: { type: string };
   standalone?: boolean;
   userAgentData?: { getHighEntropyValues(hints: string[]): Promise<{ model?: string }> };
 }

@@ -176,7 +176,7 @@ func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	}
 	first.See("Carried out") // with nothing pressed
 
-	second.Press("Holds and reserve")
+	second.Press("Advances")
 	second.Type("New limit", "1000")
 	second.Press("Review the order", "Sign and propose", "Withdraw my signature")
 	second.See("Withdrawn")
@@ -237,7 +237,7 @@ func TestLong_TheConsoleShowsAPartThatIsDoneAndRevivesAWithdrawnProposal(t *test
 	benFile, ben := stewardKeyFile(t)
 	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
 		charter.Threshold = 2
-		charter.Stewards = append(charter.Stewards, protocol.Steward{Name: "Ben", Key: protocol.PublicKeyOf(ben)})
+		charter.Stewards = append(charter.Stewards, protocol.Steward{Name: "Ben", Key: protocol.PublicKeyOf(ben)}, protocol.Steward{Name: "Cy", Key: protocol.PublicKey{1}})
 		charter.Sign(ben)
 	}, "--no-demo")
 	open := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Mill", Limit: 1_00}}}
@@ -329,11 +329,11 @@ func TestLong_TheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
 	fork(t, c, c.OpenAccount("Jory Quill", 100_00).Account, ada, mill)
 
 	d := newWorkstation(t, c).signIn(c.StewardFile())
-	d.Press("How much may the reserve lend?")
+	d.Press("How much may the cooperative lend?")
 	d.See("At zero the cooperative risks nothing")
 	d.Type("New limit", "1000")
 	d.Press("Review the order")
-	d.carryOut("Set the limit of the reserve to 1,000.00")
+	d.carryOut("Set the lending limit of the cooperative's account to 1,000.00")
 	for a := c.Account(ada); !a.Devices[0].Held || a.Devices[0].Claimable >= a.Time; a = c.Account(ada) {
 		time.Sleep(200 * time.Millisecond)
 	}
@@ -341,8 +341,8 @@ func TestLong_TheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
 	_, err := c.Client.Sync(t.Context(), phone, 400_00)
 	require.NoError(t, err)
 
-	d.Press("Holds and reserve")
-	d.See("Advanced\n200.00", "20% of the reserve", "Ada Thorne")
+	d.Press("Advances")
+	d.See("Advanced\n200.00", "20% of the lending limit", "Ada Thorne")
 	d.Inspect("console-reserve")
 	d.Press("Ada Thorne")
 	d.See("Old phone", "Held since", "Advance\t")
@@ -357,7 +357,7 @@ func TestLong_TheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
 	d.See("Jory Quill", "Signed two different entries with one number")
 	d.Inspect("console-cheating")
 	d.Press("See the proof")
-	d.See("Pay "+ada.String()+" \nDiffers", "Pay "+mill.String()+" \nDiffers")
+	d.See("Pay Ada Thorne (10000119) \nDiffers", "Pay Ferrowmere Mill (10000216) \nDiffers")
 	d.Inspect("console-proof")
 	d.Resize(390, 844)
 	d.Press("Members", "Ada Thorne")
@@ -436,7 +436,7 @@ func TestLong_TheConsoleSaysThatNodesHaveStoppedOnProofOfALoss(t *testing.T) {
 	d.See("0 of 7 nodes are working", "only once the stewards order a recovery")
 	d.Inspect("console-rolled-back")
 	say("recovering", 7)
-	d.See("Recovering", "carrying out an order to recover")
+	d.See("Recovering", "sign an order to recover")
 }
 
 func TestLong_StewardsChangeTheBylawsInTheConsole(t *testing.T) {
@@ -446,14 +446,14 @@ func TestLong_StewardsChangeTheBylawsInTheConsole(t *testing.T) {
 	d.Press("Nodes")
 	d.See("Build", "Supports rules")
 	d.Press("Bylaws")
-	d.See("Version 1 of the rules")
+	d.See("Version 2 of the rules")
 	d.Inspect("console-bylaws")
 	d.Press("Replace the secret")
 	d.carryOut("Have receipts opened by the secret")
 	d.Press("Bylaws")
-	d.Type("Days that a grant lasts", "21")
+	d.Type("Days that a device can pay with no signal", "21")
 	d.Press("Review the new periods")
-	d.carryOut("Let new grants last 21 days, as epoch 2")
+	d.carryOut("Let a device pay for 21 days after each top-up (change number 2)")
 	d.Press("Bylaws")
 	d.Type("New version", "99")
 	d.Press("Review the upgrade", "Sign and submit")

@@ -1,11 +1,15 @@
 package web_test
 
 import (
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
@@ -15,16 +19,19 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 	ada, bea := c.OpenAccount("Ada Thorne", 100_00).Account, readyMember(t, c, "Bea Marsh", 1_00)
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Monthly amount", "12")
 	d.Type("Percent of sales", "1.5")
-	d.Tick("Also charge one month now")
 	d.Inspect("console-cooperative")
 	d.Press("Review the dues")
-	d.carryOut("Set every member's dues to 12.00 a month and 1.5% of sales, and charge one month now")
+	d.carryOut("Set every member's dues to 12.00 a month and 1.5% of sales")
+	d.Press("Cooperative's account")
+	d.Type("Amount from each member", "12")
+	d.Press("Review the charge")
+	d.carryOut("Charge every member 12.00 of dues now")
 	c.OpenAccount("Cy Reed", 0) // the next block collects the dues
 
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.See("Monthly dues")
 	d.Type("Payee's account number", ada.String())
 	d.Type("Amount to pay", "2")
@@ -52,6 +59,11 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 	d.Press("Write off")
 	d.carryOut("Write off 10.00 that Ada Thorne")
 	require.Zero(t, c.Account(ada).Balance)
+	d.Press("Reports")
+	d.See("Net sales", "Refunds", "Paid out", "2.00", "Written off", "10.00")
+	d.Inspect("console-totals")
+	d.Resize(390, 844)
+	d.Inspect("console-totals-narrow")
 	d.Press("Members", "Bea Marsh")
 	d.See("Dues owed 11.76")
 	bea.Reload()
@@ -64,7 +76,7 @@ func TestLong_AStewardMakesACheatedPayeeGood(t *testing.T) {
 	fork(t, c, c.OpenAccount("Ada Thorne", 400_00).Account, protocol.Reserve, bea.key.Account)
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Cheated or waiting payee's account", bea.key.Account.String())
 	d.Type("Amount not paid", "35")
 	d.Type("Payment's number", "2:1")
@@ -80,17 +92,15 @@ func TestLong_AFormFilledInAgainAfterNoAnswerLeadsToTheSameOrder(t *testing.T) {
 	ada := c.OpenAccount("Ada Thorne", 100_00).Account
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 	review := func() (address string) {
-		d.Press("Dues and funds")
-		d.Type("Monthly amount", "12")
-		d.Type("Percent of sales", "0")
-		d.Tick("Also charge one month now")
-		d.Press("Review the dues")
-		d.See("charge one month now as well")
+		d.Press("Cooperative's account")
+		d.Type("Amount from each member", "12")
+		d.Press("Review the charge")
+		d.See("of dues now")
 		return d.Eval(`() => location.hash`)
 	}
 	first := review()
 	d.computer.Network.Tamper(func(_ *http.Request, sent, body []byte) []byte {
-		if order := submitted(c, sent).Order; order != nil && order.Action.Kind == protocol.SetLevy {
+		if order := submitted(c, sent).Order; order != nil && order.Action.Kind == protocol.ChargeDues {
 			return nil
 		}
 		return body
@@ -131,11 +141,10 @@ func TestLong_AnAccountThatGotNoAnswerIsOpenedOnceHoweverOftenTheFormIsFilledIn(
 
 func (d *workstation) reviewAMonthNow(monthly string) (address string) {
 	d.t.Helper()
-	d.Press("Dues and funds")
-	d.Type("Monthly amount", monthly)
-	d.Tick("Also charge one month now")
-	d.Press("Review the dues")
-	d.See("charge one month now as well")
+	d.Press("Cooperative's account")
+	d.Type("Amount from each member", monthly)
+	d.Press("Review the charge")
+	d.See("of dues now")
 	return d.Eval(`() => location.hash`)
 }
 
@@ -178,13 +187,13 @@ func TestLong_TwoOrdersForTheSameMonthNowChargeItOnce(t *testing.T) {
 	ada.Eval(`(address) => location.hash = address`, bens)
 	ada.See("Proposed by Ben", "once under the reference")
 	ada.Press("Approve")
-	ada.See("The ledger refused it", "another has decided the same thing")
+	ada.See("Did nothing", "not done a second time")
 	ada.reviewAMonthNow("30")
 	ada.Press("Sign and propose")
 	ada.See("It lacks 1 signature")
 	ben.Eval(`(address) => location.hash = address`, ada.Eval(`() => location.hash`))
 	ben.Press("Approve")
-	ben.See("no rate was changed", "not done a second time")
+	ben.See("Did nothing", "not done a second time")
 }
 
 func TestLong_AnAbandonedDraftIsNotListedAsNeedingASignature(t *testing.T) {
@@ -192,7 +201,7 @@ func TestLong_AnAbandonedDraftIsNotListedAsNeedingASignature(t *testing.T) {
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.reviewAMonthNow("30")
 	d.Press("Orders")
-	d.See("Every steward sees", "Set every member's dues")
+	d.See("Every steward sees", "Charge every member")
 	require.Contains(t, d.Text(), "Draft in this browser")
 	require.NotContains(t, d.Text(), "Needs your signature")
 }
@@ -201,11 +210,75 @@ func TestLong_AnOrderThatTheLedgerRefusesAsksForNoMoreSignatures(t *testing.T) {
 	c := up(t)
 	ada := c.OpenAccount("Ada Thorne", 0).Account
 	d := newWorkstation(t, c).signIn(c.StewardFile())
-	d.Press("Dues and funds")
+	d.Press("Cooperative's account")
 	d.Type("Payee's account number", ada.String())
 	d.Type("Amount to pay", "2")
 	d.Type("Reference", "rent")
 	d.Press("Review the payment", "Sign and submit")
 	d.See("The ledger refused it")
 	require.NotContains(t, d.Text(), "Needs your signature")
+}
+
+func TestLong_ALoweredLimitACapAndAClosingShowWhatIsStillOut(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 300_00, "Van")
+	ada.carry("200.00")
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Resize(390, 844)
+	d.Press("Members", "Ada Thorne")
+	d.See("Pays at most 60.00 a day")
+
+	van := c.Account(ada.key.Account).Devices[0].Device
+	c.Order(protocol.Action{Kind: protocol.CapDevice, Account: ada.key.Account, Device: van, Amount: 20_00})
+	ada.Reload()
+	ada.Eval(`() => location.hash = "settings"`)
+	ada.See("Daily maximum, pending")
+	ada.Press("Van")
+	ada.inspectInBothLanguages("cap-pending", "it can still pay up to 60.00", "todavía puede pagar hasta 60,00")
+	ada.phone.SetOnline(false)
+
+	d.Type("New credit limit", "100")
+	d.Press("Set the limit")
+	d.carryOut("160.00 more than this limit is still out")
+	d.Press("Members")
+	d.See("100.00", "160.00 more is still out", "Daily maximum pending")
+	require.NotContains(t, d.Text(), "260.00")
+	d.Inspect("console-lowered-list")
+	d.Press("Ada Thorne")
+	d.See("160.00 more is still out", "Its daily maximum of 20.00 is pending until it syncs. It can still pay up to 60.00.")
+	d.Inspect("console-lowered")
+	d.Press("Close the account")
+	d.See("Its devices can still pay up to 260.00 until they sync")
+	d.Inspect("console-closing")
+}
+
+func TestLong_AHistoryHasNamesAndNotesAndGoesBackToItsStart(t *testing.T) {
+	c := up(t)
+	ada, mill := c.OpenAccount("Ada Thorne", 400_00).Account, c.OpenAccount("Mill", 0).Account
+	phone, till := c.AddDevice(ada, "Phone", 300_00), c.AddDevice(mill, "Till", 0)
+	for i := range 120 {
+		fixture.Must(phone.Spend(device.Bill{To: protocol.Reserve, Amount: 1_00, Ref: fmt.Sprintf("gift no. %d.", i)}))
+	}
+	fixture.Must(phone.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, fixture.Must(till.Invoice(2_50))))))
+	c.Sync(phone)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Resize(390, 844)
+	d.Press("Members", "Mill")
+	d.See("Ada Thorne", "2.50")
+	require.NotContains(t, d.Text(), "till-")
+	d.Press("Suspend")
+	d.carryOut("Suspend Mill")
+	d.Press("Orders")
+	d.See("Suspend Mill (" + mill.String() + ")")
+	d.Inspect("console-named-orders")
+
+	d.Press("Cooperative's account")
+	d.See("gift no. 119.")
+	d.Inspect("console-history")
+	d.Press("Show more")
+	d.See("gift no. 5.")
+	d.Press("Show more")
+	d.See("gift no. 0.")
+	require.Equal(t, 120, strings.Count(d.Text(), "gift no."))
+	require.NotContains(t, d.Text(), "Show more")
 }

@@ -25,7 +25,7 @@ func (m *member) payWithSignal(label string) {
 
 func (m *member) carry(amount string) {
 	m.t.Helper()
-	m.Press("Settings", "Credit on this device")
+	m.Press("Settings", "Money on this device")
 	m.Type("How much", amount)
 	m.Press("Set this amount")
 	m.See("This device now has", "Set to "+amount)
@@ -69,7 +69,7 @@ func TestLong_ADeviceWithSignalCarriesLittleAndFetchesWhatAPaymentLacks(t *testi
 	ada.Press("Signal")
 	ada.Tick("Not always")
 	ada.Inspect("signal")
-	ada.Press("Save", "Credit on this device")
+	ada.Press("Save", "Money on this device")
 	ada.Inspect("carry-set")
 	ada.Press("Back to automatic")
 	ada.See("This device now has", "Automatic")
@@ -132,7 +132,7 @@ func TestLong_WithNoSignalARequestIsPaidInPartsAndThePayeeAddsThemUp(t *testing.
 	ada.allConfirmed()
 	ada.draft(stall.key.Account, "900.00", "")
 	ada.Press("Make this my main device")
-	ada.See("is set to 70.00")
+	ada.See("is set to have 70.00")
 	ada.Inspect("offer-main")
 	ada.Press("Make this my main device")
 	ada.See("Your devices")

@@ -11,7 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
-// closeStorageAtNextWrite does what Chromium does when its disk fails: the device's next record reaches the disk, and the database is closed.
+// closeStorageAtNextWrite does what Chromium does when its disk fails: the device's next record or transaction reaches the disk, and the database is closed for good.
 // With the name of an error, that commit is also reported as aborted, as it is when only the flush fails.
 func (m *member) closeStorageAtNextWrite(failure string) {
 	m.Eval(`async () => {
@@ -26,8 +26,9 @@ func (m *member) closeStorageAtNextWrite(failure string) {
 		const failure = %q, { put } = IDBObjectStore.prototype;
 		IDBObjectStore.prototype.put = function (head, list) {
 			const { transaction } = this;
-			if (list === "device") transaction.addEventListener("complete", (event) => {
+			if (list === "device" || list === 0) transaction.addEventListener("complete", (event) => {
 				transaction.db.close();
+				indexedDB.open = () => { throw new DOMException("the disk has failed", "UnknownError") };
 				if (!failure) return;
 				event.stopImmediatePropagation();
 				Object.defineProperty(transaction, "error", { value: new DOMException("the flush failed", failure) });
@@ -102,7 +103,7 @@ func TestLong_ATillThatMayHaveKeptAReceiptSaysSo(t *testing.T) {
 	})
 }
 
-func TestLong_APartIsNotCalledGoodWhenItsBillCannotBeAddedUp(t *testing.T) {
+func TestLong_APartIsAddedUpThoughTheStorageFailsNext(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
 		c := up(t)
 		stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
@@ -115,10 +116,8 @@ func TestLong_APartIsNotCalledGoodWhenItsBillCannotBeAddedUp(t *testing.T) {
 		part.Amount = 5_00
 		stall.closeStorageAtNextWrite("")
 		stall.enter(fixture.Must(tom.Pay(part)).Receipt)
-		stall.See(say("+5.00", "+5,00"))
+		stall.See(stall.word("receive.parts.due"), say("45.00", "45,00"))
 		require.NotContains(t, stall.Text(), stall.word("receive.goodDetail"))
-		stall.See(say("may be only a part", "Puede que sea solo una parte"))
-		stall.Inspect("unsummed-" + language)
 	})
 }
 
@@ -174,32 +173,21 @@ func TestLong_AReceiptWhoseVerdictWasLostIsGoodButCountsOnce(t *testing.T) {
 	})
 }
 
-func TestLong_ADoubtedPartWithNoSumDoesNotTurnGoodWhenItIsConfirmed(t *testing.T) {
+func TestLong_ADoubtedPartDoesNotTurnGoodWhenItIsConfirmed(t *testing.T) {
 	c := up(t)
 	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.call("setTerms", map[string]any{"most": "1"})
 	stall.openIn("en", "getPaid")
 	stall.Type(stall.word("amount"), "50")
-	stall.Eval(`() => { // The answer is as if the receipt could not be checked, and the storage had then failed once.
-		navigator.clipboard.writeText = async (text) => (window.copied = text);
-		const { postMessage } = Worker.prototype;
-		Worker.prototype.postMessage = function (call, ...rest) {
-			const { onmessage } = this;
-			if (call.method === "receive") this.onmessage = ({ data }) => {
-				if (data.id === call.id) data.reply = JSON.stringify({ result: { ...JSON.parse(data.reply).result, parts: undefined, pending: "receipt_expired" } });
-				onmessage({ data });
-			};
-			postMessage.call(this, call, ...rest);
-		};
-	}`)
+	stall.Eval(`() => { navigator.clipboard.writeText = async (text) => (window.copied = text) }`)
 	stall.Press(stall.word("till.show"), stall.word("code.copy"))
 	stall.See(stall.word("code.copied"))
 	part := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`)))
-	part.Amount = 5_00
+	part.Amount, part.Terms = 5_00, device.Terms{}
 	stall.enter(fixture.Must(tom.Pay(part)).Receipt)
 	stall.Until("its confirmation", `async () => (await import("/wallet/state.js")).state.payments.some((p) => p.status === "confirmed")`)
-	stall.See("+5.00")
+	stall.See("Still to pay", "45.00", "You have 5.00 of 50.00")
 	require.NotContains(t, stall.Text(), stall.word("receive.goodDetail"))
-	stall.See("may be only a part")
 }
 
 func TestLong_AVerdictCountsAsToldOnlyOnceItCouldBeRead(t *testing.T) {

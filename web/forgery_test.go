@@ -89,7 +89,7 @@ func TestLong_AForgedReceiptIsNotShownUnderAnotherMembersName(t *testing.T) {
 	stall.phone.SetOnline(true)
 	stall.See("will not arrive")
 	require.Equal(t, 1, strings.Count(stall.Text(), "Tom"))
-	require.Equal(t, 2, strings.Count(stall.call("export", nil), "Tom"), "his name and nickname, on one row")
+	require.Equal(t, 2, strings.Count(stall.exported(), "Tom"), "his name and nickname, on one row")
 	stall.inspectInBothLanguages("forged", "does not prove who", "no demuestra quién")
 }
 

@@ -64,3 +64,37 @@ func TestLong_JoiningLeadsToInstallingAndInSafariInstallingComesFirst(t *testing
 	iPhone.Press("Carry on without installing")
 	iPhone.See("Name this device")
 }
+
+func TestLong_APhoneThatReadsTheSheetWithNoSignalStillAsksWhichDeviceItReplaces(t *testing.T) {
+	c := up(t)
+	ada := newMember(t, c, "Ada Thorne", 400_00)
+	c.AddDevice(ada.key.Account, "Old phone", 60_00)
+	ada.Press("I have a recovery sheet")
+	ada.phone.SetOnline(false)
+	ada.paste("qq" + ada.key.Text())
+	ada.See("Word 1 is wrong")
+	ada.Inspect("wrong-word")
+	ada.paste(ada.key.Text())
+	ada.Press("Start")
+	ada.See("This needs signal")
+	ada.phone.SetOnline(true)
+	ada.Press("Start")
+	ada.See("Tick any that this one replaces")
+	require.Len(t, c.Account(ada.key.Account).Devices, 1)
+	ada.Inspect("which-device")
+	ada.Tick("Old phone")
+	ada.Press("Start")
+	ada.See("Up to date")
+	devices := c.Account(ada.key.Account).Devices
+	require.True(t, devices[0].Lost && devices[1].Main)
+}
+
+func TestLong_ASheetThatCameAsAnInvitationsLinkIsCalledASheet(t *testing.T) {
+	c := up(t)
+	key := c.OpenAccount("Ada Thorne", 400_00)
+	page := c.NewBrowser(t).Open(c.Origin + "/#invited/" + key.Text())
+	page.Press("Start")
+	page.See("That is a recovery sheet, not an invitation")
+	page.Press("Start again", "I have a recovery sheet")
+	require.Empty(t, c.Account(key.Account).Devices)
+}

@@ -64,8 +64,15 @@ func TestLong_ALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 	ada.Press("Use my recovery sheet")
 	ada.paste(protocol.NewRecoveryKey(ada.key.Account).Text())
 	ada.See("is for another account")
+	words := ada.key.Words()
+	ada.paste(strings.Join(words[1:], " "))
+	ada.See("That is 15 words")
+	words[6] = "qqqq"
+	ada.paste(strings.Join(words, " "))
+	ada.See("Word 7 is wrong")
 	ada.paste(ada.key.Text())
-	ada.See("Remove the lock")
+	ada.See("Choose a new PIN", "Remove the lock")
+	ada.Inspect("new-pin")
 
 	ada.reopen()
 	ada.Type("PIN", "2468")

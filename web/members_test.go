@@ -107,6 +107,18 @@ func (m *member) call(method string, args any) string {
 	return m.Eval(`async (method, args) => (await import("/common/core.js")).call(method, args).catch((refusal) => refusal.code)`, method, args)
 }
 
+// exported returns the history as CSV, with codes in the place of the screens' words.
+func (m *member) exported() string {
+	m.t.Helper()
+	return m.Eval(`async () => {
+		const { call } = await import("/common/core.js");
+		let file = "", step;
+		do file = (step = await call("export", { after: step?.next })).head + file + step.rows;
+		while (step.next);
+		return file;
+	}`)
+}
+
 // wantSpends checks that all seven nodes have exactly these amounts in the account's history.
 func (m *member) wantSpends(amounts ...protocol.Amount) {
 	m.t.Helper()

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
@@ -169,7 +171,7 @@ func TestLong_AnExpiredGrantIsRefusedAndThenRenewedWithNothingLost(t *testing.T)
 		await (await import("/wallet/sync.js")).sync();
 		return (await import("/wallet/state.js")).state.funds.held > 0;
 	}`)
-	ada.Press("See all your credit")
+	ada.Press("See all your spending money")
 	ada.See("Tied up", "Old tablet", "nobody has heard of yet")
 	ada.Inspect("held")
 }
@@ -254,6 +256,7 @@ func TestANewcomerPaysFromOneDemoWindowToAnother(t *testing.T) {
 	demo.Inspect("demo")
 	open := func(name string) *member {
 		m := &member{t: t, Page: browser.Open(demo.Eval(`(name) => document.querySelector("a[aria-label$=" + name + "]").href`, name))}
+		m.See("Does it replace a device") // as a person does, long before pressing
 		m.Press("Start")
 		m.See(name, "Up to date", "This browser may erase the wallet")
 		return m
@@ -278,4 +281,16 @@ func TestANewcomerPaysFromOneDemoWindowToAnother(t *testing.T) {
 	}
 	bob.Press("Done")
 	bob.allConfirmed()
+}
+
+func TestLong_BackFromCheckingAPaymentKeepsWhatWasTyped(t *testing.T) {
+	c := up(t)
+	ada, mill := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Mill", 0).Account
+	ada.draft(mill, "120", "flour")
+	ada.Press("Back")
+	require.Equal(t, mill.String()+" 120 flour", ada.Eval(`() => [...document.querySelectorAll("input")].map((field) => field.value).join(" ")`))
+	ada.Type("Amount", "12")
+	ada.Press("Continue", "Pay 12.00", "Done")
+	ada.allConfirmed()
+	ada.wantSpends(12_00)
 }

@@ -82,14 +82,14 @@ func TestLong_ARemovedWalletShowsWhatItIsOwedAndCanHandItInAgain(t *testing.T) {
 	whole := fixture.Must(tom.Pay(device.Bill{To: ada.key.Account, Amount: 17_35})).Receipt
 	ada.call("receive", map[string]any{"text": device.WithoutStretches(whole)})
 	ada.Press("Settings", "Remove this device", "Remove this device")
-	ada.See("may never be paid", "17.35", "Claim number")
+	ada.See("may never be paid", "17.35", "Receipt number")
 	ada.Press("Remove it anyway")
-	ada.See("This device is removed", "17.35", "Claim number")
+	ada.See("This device is removed", "17.35", "Receipt number")
 	ada.inspectInBothLanguages("removed-unpaid", "If you erase the wallet, you may never be paid", "Si borras la cartera, puede que nunca")
 
 	ada.Eval(`async (text) => (await import("/common/core.js")).call("receive", { text }).catch(() => {})`, whole) // as from another tab
 	ada.Press("Try again")
-	ada.Until("the payment", `async () => (await import("/wallet/state.js")).state.payments.some((p) => p.amount === 1735 && p.status === "confirmed") && !document.body.innerText.includes("Claim number")`)
+	ada.Until("the payment", `async () => (await import("/wallet/state.js")).state.payments.some((p) => p.amount === 1735 && p.status === "confirmed") && !document.body.innerText.includes("Receipt number")`)
 	ada.See("Erase the wallet from it")
 }
 

@@ -5,10 +5,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
 func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) {
-	c := up(t)
+	t.Parallel()
+	c := browsertest.UpAmended(t, func(charter *protocol.Charter) { charter.Rules = 1 }, "--no-demo") // under which new accounts count as dormant
 	shop, jose := c.OpenAccount("Jose Garcia", 300_00).Account, readyMember(t, c, "José García", 200_00, "Van")
 	c.OpenAccount("Ada Thorne", 100_00)
 	jose.pay(shop, "5.00", "eggs")
@@ -52,16 +58,27 @@ func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) 
 	d.Inspect("console-duplicates")
 	d.Press("They are different members: go on")
 	d.See("Thorne, Ada", "1.50")
+
+	d.Press("Members", "Import members")
+	d.give("name,limit,balance\nViña Baja,5,120.00\n")
+	d.See("line 2", "opens every account at 0.00")
+	unicodeText := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
+	d.give(fixture.Must(unicodeText.String("Members\r\nName\tVillage\tCredit limit\r\nViña Baja\tQuay\t1,250.00\r\n")))
+	d.See("An import leaves out this column: “Village”.")
+	d.Inspect("console-unused-columns")
+	d.Press("Import the rest")
+	d.See("Viña Baja", "1,250.00")
 }
 
 func TestLong_AnApproverOnAPhoneReadsWholeTablesWithNamesAndWarnings(t *testing.T) {
 	c := up(t)
 	long := "Llanfairpwllgwyngyllgogerychwyrndrobwll Mill"
 	mill := c.OpenAccount(long, 300_00).Account
+	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: mill, Device: c.AddDevice(mill, "", 100_00).Identity().Device})
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.Resize(360, 740)
 	require.Equal(t, "true", d.Eval(`() => document.querySelector(".menu").offsetHeight < 200`), "the menu leaves room for the page")
-	for _, screen := range [][]string{{"Nodes"}, {"Bylaws"}, {"Reports", "Dormant"}, {"Members"}, {long}} {
+	for _, screen := range [][]string{{"Nodes"}, {"Bylaws"}, {"Reports", "Money on lost devices"}, {"Members"}, {long}} {
 		d.Press(screen...)
 		d.Until("a table", `() => document.querySelector("tbody tr, .tiles, .facts") !== null`)
 		d.Inspect("console-phone-" + strings.ToLower(screen[0][:4]))

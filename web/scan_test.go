@@ -1,12 +1,14 @@
 package web_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"image"
+	"image/draw"
 	"image/png"
 	"io"
 	"os"
@@ -143,6 +145,60 @@ func TestLong_APictureOrCodeThatIsNoReceiptIsExplainedAndScanningGoesOn(t *testi
 		c.Choose(code(receipt.Frame(10 * n)))
 	}
 	c.See("10.01")
+}
+
+func TestLong_ACameraThatStopsIsStartedAgainOrSaidToHaveStopped(t *testing.T) {
+	c := newCounter(t, up(t))
+	c.phone.PointCameraAt()
+	c.Eval(`() => {
+		const open = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+		window.tracks = [];
+		navigator.audioSession = { type: "auto" };
+		navigator.mediaDevices.getUserMedia = async (wanted) => {
+			if (window.taken) throw new DOMException("", "NotReadableError");
+			const stream = await open(wanted);
+			tracks.push(stream.getTracks()[0]);
+			return stream;
+		};
+		location.hash = "scanReceipt";
+	}`)
+	for n, stop := range []string{`tracks[0].stop()`, `Object.defineProperty(tracks[1], "muted", { value: true })`, `window.taken = true; tracks[2].stop()`} {
+		c.Until("the camera to run", `(n) => tracks.length === n && document.querySelector("video").currentTime > 0`, n+1)
+		c.Eval(`() => { ` + stop + ` }`)
+	}
+	c.See("The camera has stopped")
+	c.Inspect("camera-stopped")
+	c.holdUp(c.receipt(1), 2, 1500*time.Millisecond)
+	c.Eval(`() => (window.taken = false)`)
+	c.Press("Start the camera again")
+	c.See("10.01")
+	require.Equal(t, "playback", c.Eval(`() => navigator.audioSession.type`), "the tone must pass the mute switch")
+}
+
+func TestLong_OneScreenshotOfARequestCanBePaidEvenInWhiteOnBlack(t *testing.T) {
+	c := up(t)
+	stall, ada := readyMember(t, c, "Millbrook Bakery", 1_00), readyMember(t, c, "Ada Thorne", 400_00)
+	stall.Press("Get paid")
+	stall.Type("Amount", "12.50")
+	stall.Press("Show my request")
+	shots := stall.Photograph()
+	require.Len(t, shots, 1)
+	stall.Inspect("request-in-one")
+
+	shot := fixture.Must(png.Decode(bytes.NewReader(fixture.Must(os.ReadFile(shots[0])))))
+	negative := image.NewGray(shot.Bounds())
+	draw.Draw(negative, negative.Rect, shot, negative.Rect.Min, draw.Src)
+	for i := range negative.Pix {
+		negative.Pix[i] ^= 0xff
+	}
+	file := fixture.Must(os.CreateTemp(t.TempDir(), "*.png"))
+	require.NoError(t, errors.Join(png.Encode(file, negative), file.Close()))
+	for _, picture := range []string{shots[0], file.Name()} {
+		ada.Press("Pay")
+		ada.Choose(picture)
+		ada.See("Check and pay", "12.50", "Millbrook Bakery")
+		ada.Press("Cancel")
+	}
 }
 
 // BenchmarkFrames counts the frames that a slow phone shows in a second. The films of BenchmarkScan take it to be 12.

@@ -25,7 +25,7 @@ func TestLong_AWalletSaysWhyItCannotSyncAndSavesASettingAllTheSame(t *testing.T)
 	hold(func(sent []byte) bool { return len(sent) > 0 }) // as with no quorum, none confirms
 	ada.See("Not answering")
 
-	ada.Press("Settings", "Credit on this device")
+	ada.Press("Settings", "Money on this device")
 	ada.Type("How much", "70")
 	ada.Press("Set this amount")
 	ada.See("Your choice takes effect", "Set to 70.00")
@@ -51,7 +51,7 @@ func TestLong_AnAmountToCarryIsShownToTakeEffectHoweverLateItsSyncEnds(t *testin
 		}
 		return body
 	})
-	ada.Press("Settings", "Credit on this device")
+	ada.Press("Settings", "Money on this device")
 	ada.Type("How much", "70")
 	ada.Press("Set this amount")
 	ada.See("Your choice takes effect")

@@ -45,7 +45,7 @@ func New(roster *protocol.Roster) (*Site, error) {
 		}
 	}
 	if s.files["wallet.wasm"] == nil {
-		return nil, protocol.Errorf(NotBuilt, "this program was built without the wallet; build it with `make build`")
+		return nil, protocol.Errorf(NotBuilt, "this program was built without the wallet; build it with `make build` or `make install`, and not with `go install`")
 	}
 	// The bar that shows the download needs its length, which a compressed response does not tell.
 	s.files["index.html"] = bytes.Replace(s.files["index.html"], []byte("PROGRAM_BYTES"), fmt.Append(nil, len(s.files["wallet.wasm"])), 1)

@@ -86,7 +86,11 @@ func BenchmarkLongHistory(b *testing.B) {
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {
-				stall.call(c.method, json.RawMessage(c.args))
+				stall.Eval(`async (method, args, whole) => {
+					const { call } = await import("/common/core.js");
+					do args.after = (await call(method, args)).next;
+					while (whole && args.after);
+				}`, c.method, json.RawMessage(c.args), c.name != "newest")
 			}
 		})
 	}

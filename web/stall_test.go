@@ -52,7 +52,7 @@ func TestLong_AStallWarnsOfALostDeviceAndHoldsPayersToItsTerms(t *testing.T) {
 	stolen := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
 	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: stolen.Identity().Account, Device: stolen.Identity().Device})
 
-	ada.Press("Settings", "Your terms")
+	ada.Press("Settings", "Sales with no signal")
 	ada.Type("The most", "10")
 	ada.Type("Days", "3")
 	ada.See("only on this device")
@@ -67,7 +67,7 @@ func TestLong_AStallWarnsOfALostDeviceAndHoldsPayersToItsTerms(t *testing.T) {
 	require.Equal(t, device.Terms{Most: 10_00, Age: 3 * 24 * 60 * 60 * 1000}, bill.Terms)
 	bill.Terms = device.Terms{}
 	ada.paste(fixture.Must(c.AddDevice(c.OpenAccount("Bo", 100_00).Account, "", 100_00).Pay(bill)).Receipt)
-	ada.See("Not checked yet", "beyond your terms")
+	ada.See("Not checked yet", "beyond what you allow")
 	ada.phone.SetOnline(true)
 	ada.See("This payment is good", "It is final")
 
@@ -114,7 +114,7 @@ func TestLong_ABillInPartsBeyondTheTermsTurnsGoodOnceConfirmed(t *testing.T) {
 		bill.Amount, bill.Terms = 15_00, device.Terms{}
 		stall.paste(fixture.Must(tom.Pay(bill)).Receipt)
 	}
-	stall.See("Not checked yet", "beyond your terms")
+	stall.See("Not checked yet", "beyond what you allow")
 	stall.phone.SetOnline(true)
 	stall.See("Paid in full", "30.00 of 30.00")
 	stall.Inspect("parts-confirmed")
@@ -125,12 +125,12 @@ func TestLong_TermsOfZeroTakeNothingUnconfirmed(t *testing.T) {
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
 	stall.phone.SetOnline(false)
-	stall.Press("Settings", "Your terms")
+	stall.Press("Settings", "Sales with no signal")
 	stall.Type("The most", "0")
-	stall.Press("Save", "Your terms")
+	stall.Press("Save", "Sales with no signal")
 	stall.inspectInBothLanguages("terms-zero", "With 0", "Con 0")
 	require.Equal(t, "0.00", stall.Eval(`() => document.querySelector("[name=amount]").value`))
 	stall.Eval(`() => void (location.hash = "scanReceipt")`)
 	stall.paste(fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 1})).Receipt)
-	stall.See("beyond your terms")
+	stall.See("beyond what you allow")
 }

@@ -57,9 +57,8 @@ func TestLong_AWriteThatThrowsLeavesNothingAndTheListIsReadAfresh(t *testing.T) 
 		for (const [{ prototype }, name] of [[IDBDatabase, "transaction"], [IDBObjectStore, "put"]]) {
 			const real = prototype[name];
 			prototype[name] = () => { throw new DOMException("lost", "UnknownError") };
-			const write = list.append(new Uint8Array(1));
+			await list.append(new Uint8Array(1)).catch(() => {});
 			prototype[name] = real;
-			await write.catch(() => {});
 			list.unlock();
 			seen.push((await list.lock())?.records.length ?? "unchanged");
 		}
@@ -106,4 +105,64 @@ func TestLong_ALogThatHasLostItsLastRecordIsNeverUsed(t *testing.T) {
 	ada.reopen()
 	ada.See("The wallet cannot open", "corrupt_log", "Do not clear")
 	ada.Inspect("damaged")
+}
+
+func TestLong_TheWalletGoesOnWhenTheBrowserClosesItsConnection(t *testing.T) {
+	c := up(t)
+	ada, ferry := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
+	ada.phone.SetOnline(false)
+	// The connection is lost just before a read, just before a write, and in a way that only its requests show.
+	for _, lose := range []string{
+		`if (!mode) this.close(), (once = false)`,
+		`if (mode) this.close(), (once = false)`,
+		`this.lost = true, (once = false)`,
+	} {
+		ada.draft(ferry, "3.00", "")
+		ada.InWorker(`{
+			const { transaction } = IDBDatabase.prototype, { get } = IDBObjectStore.prototype;
+			let once = true;
+			IDBDatabase.prototype.transaction = function (stores, mode, ...rest) {
+				if (once) ` + lose + `;
+				return transaction.call(this, stores, mode, ...rest);
+			};
+			IDBObjectStore.prototype.get = function (key) {
+				if (!this.transaction.db.lost) return get.call(this, key);
+				const request = { error: new DOMException("the connection is lost", "UnknownError") };
+				setTimeout(() => request.onerror());
+				return request;
+			};
+		}`)
+		ada.Press("Pay 3.00")
+		ada.Until("a receipt or a warning", `() => document.querySelector("canvas, .notice.bad")`)
+		require.Contains(t, ada.Text(), "Let them scan this receipt")
+		ada.Close()
+		ada.reopen()
+	}
+	ada.phone.SetOnline(true)
+	ada.allConfirmed()
+	ada.wantSpends(3_00, 3_00, 3_00)
+}
+
+func TestLong_ADatabaseThatWasErasedWhileItsConnectionWasLostIsNotMadeAgain(t *testing.T) {
+	ada := newMember(t, up(t), "Ada Thorne", 400_00)
+	ada.See("Join with an invitation")
+	require.Equal(t, "refused,refused,false,2", ada.Eval(`async () => {
+		const { openDatabase } = await import("/common/database.js"), { transaction } = IDBDatabase.prototype;
+		let connection;
+		IDBDatabase.prototype.transaction = function (...args) { return transaction.apply((connection = this), args) };
+		const filled = async (value) => {
+			const list = (await openDatabase("test")).list("log");
+			await list.lock();
+			await list.append(Uint8Array.of(value));
+			return list;
+		};
+		const list = await filled(1), seen = [];
+		connection.close();
+		await new Promise((done) => (indexedDB.deleteDatabase("test").onsuccess = done));
+		seen.push(await list.append(Uint8Array.of(1)).catch(() => "refused"));
+		list.unlock();
+		seen.push(await list.lock().catch(() => "refused"), (await indexedDB.databases()).some(({ name }) => name === "test"));
+		(await filled(2)).unlock();
+		return [...seen, (await list.lock())?.records].join();
+	}`))
 }

@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	members "ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
 // watchHands counts, from now on, the taps that are not on the amount pad, and the notes and buzzes that the page makes.
@@ -84,7 +86,8 @@ func TestLong_WithSignalTheRequestsScreenNoticesItsOwnPayment(t *testing.T) {
 	// The till never saw this receipt, but it has handed over the goods.
 	stall.Press("Next customer", "Scan a receipt")
 	stall.paste(paid.Receipt)
-	stall.See("may have been counted already")
+	stall.See("Not a new payment", "Give nothing more")
+	require.NotContains(t, stall.Text(), "+8.00")
 	stall.Inspect("counted-already")
 }
 
@@ -93,7 +96,7 @@ func TestLong_ATillSaysWhenACodeMustBePrintedAgain(t *testing.T) {
 	const printAgain = "print its codes again"
 	stall := newMember(t, c, "Millbrook Bakery", 200_00)
 	old := c.AddDevice(stall.key.Account, "Old till", 0)
-	printed := fixture.Must(client.Invoice(old, 3_00, true))
+	printed := fixture.Must(members.Account{Device: old}.Request(members.Asking{Amount: 3_00, Standing: true})).Text
 	stall.Press("I have a recovery sheet")
 	stall.paste(stall.key.Text())
 	stall.See(printAgain)
@@ -103,8 +106,7 @@ func TestLong_ATillSaysWhenACodeMustBePrintedAgain(t *testing.T) {
 	stall.See("Up to date")
 
 	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
-	request := fixture.Must(client.ReadRequest(tom, printed))
-	request.Ref = client.WithTill("", request.Till)
+	request := fixture.Must(members.Account{Device: tom}.Read(printed))
 	stall.Press("Get paid", "Scan a receipt")
 	stall.paste(fixture.Must(tom.Pay(request.Bill)).Receipt)
 	stall.See("Not checked yet", printAgain)
@@ -128,7 +130,7 @@ func TestLong_APaymentSaysWhereItsNoteIsKeptAndIfItWasRefundedTwice(t *testing.T
 	c.Sync(tom)
 	stall.See("This payment is good")
 	spare := c.AddDevice(stall.key.Account, "Spare", 30_00)
-	fixture.Must(spare.Spend(fixture.Must(spare.Receive(paid.Receipt)).Refunding()))
+	fixture.Must(spare.Spend(device.Refunding(fixture.Must(spare.Receive(paid.Receipt)))))
 
 	stall.Press("Done", "Tom Reed", "Refund")
 	stall.See("You can refund up to 8.00")
@@ -228,9 +230,9 @@ func TestLong_ABillIsCalledPaidInFullOnlyOnce(t *testing.T) {
 	stall.Eval(`async () => { await (await import("/wallet/sync.js")).sync({ read: true }) }`)
 	stall.phone.SetOnline(false)
 	shows(pay(1, ref), "good", "Paid in full", "+0.01")
-	shows(large, "warn", "may have been counted already", "+49.99")
+	shows(large, "bad", "Not a new payment", "49.99")
 	shows(pay(1, ref), "warn", "That bill was already paid", "+0.01")
-	shows(pay(1, device.FirstRef(ref)+"/50.02"), "good", "This payment is good", "+0.01")
+	shows(pay(1, sales.FirstRef(ref)+"/50.02"), "good", "This payment is good", "+0.01")
 }
 
 func TestLong_ARefundsReceiptDoesNotLookLikeASale(t *testing.T) {
@@ -299,7 +301,7 @@ func TestLong_ABusyTillNoticesTheRestOfABill(t *testing.T) {
 	stall.Until("the older payments", `async () => {
 		await (await import("/wallet/state.js")).change("fillHistory");
 		const { state } = await import("/wallet/state.js");
-		return !state.historyLacks && state.payments.length >= 200;
+		return !state.historyLacks && state.balance === 6220;
 	}`)
 	stall.paste(pay(15_00, bill.Ref))
 	stall.Press("Ask for the rest")
@@ -308,4 +310,79 @@ func TestLong_ABusyTillNoticesTheRestOfABill(t *testing.T) {
 	c.Sync(tom)
 	stall.Eval(syncAndRead)
 	stall.See("This payment is good", "+25.00")
+}
+
+func TestLong_AWarningOfTooMuchFollowsTheBillInEveryTab(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.OpenAccount("Tom Reed", 100_00).Account
+	first, second := c.AddDevice(tom, "", 20_00), c.AddDevice(tom, "", 20_00)
+	stall.Press("Get paid", "8", ".", "Show my request")
+	bill := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))
+	stall.paste(fixture.Must(first.Pay(bill)).Receipt)
+	stall.See("This payment is good")
+	fixture.Must(second.Spend(bill))
+	c.Sync(second)
+	stall.Eval(syncAndRead)
+	stall.See("This payment is good", "That is 8.00 more than you asked for")
+	stall.Inspect("paid-twice")
+
+	address := fmt.Sprint(c.Origin, "/#payment/", second.Identity().Device, ":1")
+	watching, refunding := stall.phone.Open(address), stall.phone.Open(address)
+	watching.See("8.00 too much")
+	refunding.Press("Refund", "Continue", "Pay 8.00")
+	for _, tab := range []*browsertest.Page{stall.Page, watching} {
+		tab.Until("the warning to go", `() => !/more than you asked|too much/.test(document.body.innerText)`)
+	}
+	stall.See("This payment is good")
+	watching.See("Refunded")
+}
+
+func TestLong_AReceiptForLessThanAPrintedPriceSaysSo(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.Press("Get paid", "Print a code")
+	stall.Type("Amount", "60")
+	stall.Press("Continue")
+	short := fixture.Must(members.Account{Device: tom}.Read(stall.shownCode()))
+	short.Amount = 6_00
+	stall.Press("Scan a receipt")
+	stall.paste(fixture.Must(tom.Pay(short.Bill)).Receipt)
+	stall.See("Not what you asked for", "6.00 of 60.00")
+	stall.Inspect("not-the-price")
+}
+
+func TestLong_ASaleThatAnotherDeviceMustRefundCanBePaidBack(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00, "Old phone"), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 8_00}))
+	c.Sync(tom)
+	stall.Eval(syncAndRead)
+	stall.Press("Tom Reed")
+	stall.See("check that it was not refunded")
+	stall.Inspect("not-its-refund")
+	stall.Press("Pay it back")
+	stall.See("Tom Reed", "Amount")
+}
+
+func TestLong_BackKeepsThePlaceInTheHistory(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	for i := range 120 {
+		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10, Ref: fmt.Sprint("Bun ", i, ".")}))
+	}
+	c.Sync(tom)
+	stall.Eval(syncAndRead)
+	stall.Press("History", "Show more")
+	stall.See("Bun 30.")
+	const place = `() => Math.round(scrollY) + " " + document.activeElement.href`
+	for _, back := range []func(){func() { stall.Press("Back") }, func() { stall.Eval(`() => history.back()`) }} {
+		stall.Eval(`() => [...document.querySelectorAll("a.row")].find((row) => row.innerText.includes("Bun 30.")).focus()`)
+		before := stall.Eval(place)
+		stall.Eval(`() => document.activeElement.click()`)
+		stall.See("Payment received")
+		back()
+		stall.See("Bun 119.")
+		require.Equal(t, before, stall.Eval(place))
+	}
 }

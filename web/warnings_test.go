@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
@@ -78,7 +79,7 @@ func TestLong_TheFirstScreenSaysWhatIsOwedAndKeepsANameThatRunsTheOtherWayApart(
 		"names":     map[string]string{"10000216": "توم"},
 		"notices":   []any{map[string]any{"kind": "refused", "why": protocol.Forked, "amount": 5_00, "other": "10000216"}},
 	})
-	ada.See("Owed to the reserve\n100.00", "Dues owed\n30.00", "Yours to spend with signal\n70.00", "5.00 from \u2068توم\u2069 will not arrive")
+	ada.See("Advance to pay back\n100.00", "Dues owed\n30.00", "Yours to spend with signal\n70.00", "5.00 from \u2068توم\u2069 will not arrive")
 	ada.Inspect("home-advanced")
 }
 
@@ -106,7 +107,7 @@ func TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 		device.Stranded:          "may go to another member",
 	} {
 		ada.suppose(map[string]any{"payments": []any{map[string]any{
-			"id": reason, "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": time.Now().UnixMilli(), "status": "pending", "reason": reason,
+			"id": reason, "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": time.Now().UnixMilli(), "status": "pending", "reason": reason, "doubt": sales.DoubtOf(reason),
 		}}})
 		ada.Eval(`(id) => { location.hash = "payment/" + id }`, reason)
 		ada.See(words)

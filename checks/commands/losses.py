@@ -9,11 +9,10 @@ import time
 
 sys.dont_write_bytecode = True  # leave nothing beside the sources
 
-from run import NODES, PATIENCE, Person, World, keys, money, together
+from run import CHARTER, NODES, PATIENCE, Person, Stuck, World, keys, money, together
 
 STEWARDS = keys("ada", "ben")
 KEPT = [f"node{i}/data" for i in range(NODES)] + ["charter.json.handovers"]  # The stewards must not know of a lost handover, or the ledger cannot go on.
-USED = [f"node{i}/used-orders" for i in range(NODES)]  # A node refuses an order that is noted here, so only a whole disk that goes back takes one again.
 
 
 class Story(Person):
@@ -37,21 +36,28 @@ class Story(Person):
             self.w.start(i)
 
     def snapshot(self):
+        self.epoch = self.w.must(["committee", "show", *CHARTER])["epoch"]
         self.stop()
-        self.copy("", ".old", KEPT + USED)
+        self.copy("", ".old", KEPT)
         self.start()
         self.w.await_ready()
 
     def lose(self, again=False):
-        """All go back to the snapshots on purpose: each has the order before any starts. `again` gives them the last such order."""
+        """All go back to the snapshots on purpose, and are told so before any starts. `again` first tries the last such order."""
         self.stop()
-        self.copy(".old", "", KEPT + USED if again else KEPT)
-        if not again:
-            self.recovery = self.fresh("recover") + ".json"
-            self.w.must(["committee", "recover", "--accept-loss", "--draft", self.recovery, "--timeout", "2s", *STEWARDS])
+        self.copy(".old", "", KEPT)
         for i in range(NODES):
-            self.w.must(["recover", "--dir", f"node{i}", "--restored", self.recovery], program="tallyline-node")
+            self.w.must(["restored", "--dir", f"node{i}"], program="tallyline-node")
+            self.w.must(["freeze", "--dir", f"node{i}", str(self.epoch)], program="tallyline-node")
         self.start()
+        order = self.fresh("recover") + ".json"
+        self.w.must(["committee", "recover", "--accept-loss", "--draft", order, *STEWARDS])
+        if again:
+            said = self.w.run(["order", "submit", self.recovery, "--timeout", "5s", *STEWARDS]) or {}
+            if "error" not in said or "restarted since the draft" not in said["message"]:  # A timeout has the same code, and shows nothing.
+                raise Stuck(f"the nodes did not refuse an order to recover that had been used: {said}")
+        self.recovery = order
+        self.w.must(["order", "submit", order, *STEWARDS])
         self.w.await_ready()
         self.w.must(["overview", *STEWARDS])
 
@@ -90,7 +96,7 @@ class Story(Person):
         yield from settle("after a payer has returned")
 
     def busy_till(self):
-        """A regular pays under three grants, so often that the till puts hand-ins on its shelf. All that is lost, and the regular never returns."""
+        """A regular pays under three grants, some 300 times. All that is lost, and the regular never returns."""
         w, (shop, till), payer, amounts = self.w, self.member(), self.member()[1], []
         w.must(["sync", "--device", payer, "--want", "100"])
         self.snapshot()
@@ -101,25 +107,35 @@ class Story(Person):
             w.must(["sync", "--device", payer])
             yield from self.settle(shop, till, amounts, "before the loss")
         self.lose()
-        if self.lines(shop) or not os.path.exists(w.path(till + "/shelf")):
-            yield "nothing was lost, or nothing was shelved, so this shows nothing"
+        if self.lines(shop):
+            yield "nothing was lost, so this shows nothing"
         yield from self.settle(shop, till, amounts, "after the loss")
 
     def lost_draft(self, handover=lambda: None, offline=False, again=False):
-        """Ada's account is opened, and orders are drafted for it. All that is lost, and Bo's account gets her number."""
+        """Ada's account is opened, and orders are drafted for it. All that is lost. Bo's account then gets her number:
+        by itself only if a recovery was lost too, and otherwise by the stewards' order."""
         w = self.w
         self.snapshot()
         handover()
         ada, drafts = self.open(100_00)[0], {}
-        if offline:
+        if offline:  # Only the committee knows whose a number is, so the drafter must find a network.
             self.stop()
+            said = w.run(["account", "limit", "9000", "--account", ada, "--draft", file := self.fresh("order"), "--timeout", "2s", *STEWARDS])
+            if "error" not in said or os.path.exists(w.path(file)):
+                yield "an order that names a number was drafted with no network"
+            self.start()
+            w.await_ready()
         for what in ["replace-recovery", "--new", self.fresh("key")], ["limit", "9000"]:
             drafts[what[0]] = self.fresh("order") + ".json"
-            w.must(["account", *what, "--account", ada, "--draft", drafts[what[0]], "--timeout", "2s" if offline else "30s", *STEWARDS])
+            w.must(["account", *what, "--account", ada, "--draft", drafts[what[0]], *STEWARDS])
         self.lose(again)
         bo, recovery = self.open(100_00)
-        if bo != ada:
-            yield "the number was not given again, so this shows nothing"
+        if bo == ada and handover != self.lose:
+            yield "a lost member's number was given to another"
+        if bo != ada:  # An order for a vacant number would be refused whether or not the loss had voided it.
+            bo, file = ada, self.fresh("bo") + ".recovery"
+            w.must(["account", "open", "--number", ada, "--name", self.fresh("Bo "), "--limit", "100", "--recovery", file, *STEWARDS])
+            recovery = [*CHARTER, "--recovery", file, "--account", ada]
         for limit in range(20):  # The new history must grow higher than the lost one, and no order of Bo's may be in the way.
             w.must(["account", "limit", "--account", self.bystander, str(limit), *STEWARDS])
         before = w.must(["balance", *recovery])

@@ -107,10 +107,13 @@ class Story(losses.Story):
             said = w.must(["sync", "--device", new, "--hand-in"])
             if not all(r.get("why") for r in said.get("receipts_paid", ())):
                 yield f"the new phone reports an old payment as new: {said}"
-        if not good(said := self.show(new, self.spend(payer, shop, 5_00))):
-            yield f"the new phone doubts a new payment: {said}"
+        if good(said := self.show(new, self.spend(payer, shop, 5_00))):
+            yield f"the new phone calls good a typed payment that the old one would take too: {said}"
+        request = w.must(["request", "--device", new, "6.00"])["request"]
+        if not good(said := self.show(new, w.must(["pay", "--device", payer, request]))):
+            yield f"the new phone doubts the payment of its own request: {said}"
         w.run(["sync", "--device", old])
-        yield from self.settle(shop, new, [40_00, 40_00, 5_00], "with the one refund")
+        yield from self.settle(shop, new, [40_00, 40_00, 5_00, 6_00], "with the one refund")
 
     def missed_handover(self):
         """With two nodes down, a device joins after a handover. It pays a till that has not heard of that, and which is then retired."""

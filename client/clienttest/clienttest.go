@@ -8,6 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -32,6 +33,7 @@ type Fault struct {
 	Down    error                        // what it says to everything
 	Lenient bool                         // it passes over a fork below the tip
 	Idle    bool                         // it passes over the hand-ins that come with a query
+	Crowded bool                         // it says that refills are waiting
 	Alone   bool                         // it signs an answer with its accomplices only
 	Confirm func(*protocol.Confirmation) // alters what it confirms
 	Answer  func(*protocol.View)         // alters what it then signs
@@ -89,6 +91,24 @@ func (n Nodes) Status(ctx context.Context, node protocol.Node, epoch uint32) (cl
 	})
 }
 
+// Wait implements client.Transport. The node looks once a second whether the rush is over.
+func (n Nodes) Wait(ctx context.Context, node protocol.Node, wait client.Wait) (client.Advice, error) {
+	return carry(ctx, n, node, wait.Query, func(n Nodes) (client.Advice, error) {
+		if err := n.reach(node); err != nil {
+			return client.Advice{}, err
+		}
+		for ends := time.Now().Add(min(wait.For, client.LongestCall)); n.Crowded || wait.Calm && n.Committee.Rush(); {
+			if left := time.Until(ends); left <= 0 || throttle.Sleep(ctx, min(left, time.Second)) != nil {
+				return client.Advice{Word: client.NotYet, RushFor: time.Second}, ctx.Err()
+			}
+		}
+		if n.Committee.Rush() {
+			return client.Advice{Word: client.ReadNow, RushFor: time.Second}, nil
+		}
+		return client.Advice{Word: client.ReadNow}, nil
+	})
+}
+
 func (n Nodes) reach(node protocol.Node) error {
 	if n.Committee.Key(node) == nil {
 		return protocol.Errorf(protocol.Unavailable, "this node has retired")
@@ -120,7 +140,7 @@ func (n Nodes) submit(node protocol.Node, command []byte, epoch uint32) (client.
 		}
 		n.Confirm(f)
 	}
-	return client.Reply{Confirmation: f.Encode(), Handovers: n.handovers(epoch)}, nil
+	return client.Reply{Confirmation: f.Encode(), Handovers: n.handovers(epoch), Crowded: n.Crowded}, nil
 }
 
 func (n Nodes) read(node protocol.Node, q *protocol.Query) ([]byte, error) {

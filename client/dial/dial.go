@@ -4,8 +4,10 @@ package dial
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"sync"
@@ -27,6 +29,15 @@ const (
 type Options struct {
 	// Dial opens a TCP connection. The default is a net.Dialer's.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Route says where a node listens, and how to secure the connection. The default is Pinned.
+	Route func(protocol.Node) (address string, config *tls.Config)
+	// Header goes with every call. With Route, it lets a simulation call as a browser does.
+	Header http.Header
+}
+
+// Pinned is the route to a node's API, which accepts only the node's own key.
+func Pinned(node protocol.Node) (address string, config *tls.Config) {
+	return node.API, pin.Client(node.Key[:])
 }
 
 // A Transport is a client.Transport. It keeps connections for reuse until Close.
@@ -50,12 +61,16 @@ type endpoint struct {
 type conn struct {
 	*http.ClientConn
 	to        endpoint
+	host      string
 	life      int // the Transport's, when it was dialled
 	handshake time.Duration
 }
 
 // New makes a Transport.
 func New(options Options) *Transport {
+	if options.Route == nil {
+		options.Route = Pinned
+	}
 	t := &Transport{options: options, idle: map[endpoint][]*conn{}}
 	t.Carrier = t.carry
 	return t
@@ -80,7 +95,7 @@ func (t *Transport) Connect(ctx context.Context, node protocol.Node) (handshake 
 	to := endpoint{node.API, node.Key}
 	c := t.take(to)
 	if c == nil {
-		if c, err = t.dial(ctx, to); err != nil {
+		if c, err = t.dial(ctx, node); err != nil {
 			return 0, err
 		}
 	}
@@ -96,26 +111,27 @@ func (t *Transport) carry(ctx context.Context, node protocol.Node, request []byt
 			return reply, err
 		}
 	}
-	c, err := t.dial(ctx, to)
+	c, err := t.dial(ctx, node)
 	if err != nil {
 		return nil, err
 	}
 	return t.post(ctx, c, request)
 }
 
-func (t *Transport) dial(ctx context.Context, to endpoint) (*conn, error) {
+func (t *Transport) dial(ctx context.Context, node protocol.Node) (*conn, error) {
 	t.mu.Lock()
 	life, began := t.life, time.Now()
 	t.mu.Unlock()
+	address, config := t.options.Route(node)
 	https := &http.Transport{
-		DialContext: t.options.Dial, TLSClientConfig: pin.Client(to.key[:]),
+		DialContext: t.options.Dial, TLSClientConfig: config,
 		MaxResponseHeaderBytes: maxHeader, DisableCompression: true,
 	}
-	c, err := https.NewClientConn(ctx, "https", to.address)
+	c, err := https.NewClientConn(ctx, "https", address)
 	if err != nil {
 		return nil, err
 	}
-	return &conn{ClientConn: c, to: to, life: life, handshake: time.Since(began)}, nil
+	return &conn{ClientConn: c, to: endpoint{node.API, node.Key}, host: address, life: life, handshake: time.Since(began)}, nil
 }
 
 // post makes one call on a connection, which is kept for another if the reply is read to its end.
@@ -125,11 +141,12 @@ func (t *Transport) post(ctx context.Context, c *conn, body []byte) (_ io.ReadCl
 			c.Close()
 		}
 	}()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.to.address+wire.Path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.host+wire.Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("User-Agent", "") // which leaves it out
+	maps.Copy(request.Header, t.options.Header)
 	response, err := c.RoundTrip(request)
 	if err != nil {
 		return nil, err

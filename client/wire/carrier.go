@@ -17,7 +17,7 @@ type Carrier func(ctx context.Context, node protocol.Node, request []byte) (io.R
 // Submit hands a command to one node.
 func (c Carrier) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
 	r, err := c.call(ctx, node, Request{Submit, epoch, command})
-	return client.Reply{Confirmation: r.Result, Handovers: r.Handovers}, err
+	return client.Reply{Confirmation: r.Result, Handovers: r.Handovers, Crowded: r.Crowded}, err
 }
 
 // Read puts a query to one node.
@@ -30,6 +30,15 @@ func (c Carrier) Read(ctx context.Context, node protocol.Node, query []byte) ([]
 func (c Carrier) Status(ctx context.Context, node protocol.Node, epoch uint32) (client.Status, error) {
 	r, err := c.call(ctx, node, Request{Method: Status, Epoch: epoch})
 	return client.Status{Certificate: r.Result, Handovers: r.Handovers, Health: string(r.Health)}, err
+}
+
+// Wait waits at one node.
+func (c Carrier) Wait(ctx context.Context, node protocol.Node, wait client.Wait) (client.Advice, error) {
+	r, err := c.call(ctx, node, Request{Method: Wait, Body: EncodeWait(wait)})
+	if err != nil {
+		return client.Advice{}, err
+	}
+	return decodeAdvice(r.Result)
 }
 
 func (c Carrier) call(ctx context.Context, node protocol.Node, request Request) (Reply, error) {

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -28,13 +27,14 @@ const (
 	Submit Method = iota + 1
 	Read
 	Status
+	Wait
 )
 
 // A Request is one call.
 type Request struct {
 	Method Method
 	Epoch  uint32 // the newest that the caller knows
-	Body   []byte // a command, or a query
+	Body   []byte // a command, a query or a wait
 }
 
 const requestHeader = 5
@@ -49,7 +49,7 @@ func DecodeRequest(b []byte) (Request, error) {
 	if len(b) > MaxRequestBytes {
 		return Request{}, protocol.TooLarge.Err()
 	}
-	if len(b) < requestHeader || Method(b[0]) < Submit || Method(b[0]) > Status {
+	if len(b) < requestHeader || Method(b[0]) < Submit || Method(b[0]) > Wait {
 		return Request{}, protocol.Errorf(protocol.Malformed, "this is not a call that the node knows")
 	}
 	return Request{Method(b[0]), binary.BigEndian.Uint32(b[1:]), b[requestHeader:]}, nil
@@ -59,7 +59,8 @@ func DecodeRequest(b []byte) (Request, error) {
 type Reply struct {
 	Handovers [][]byte
 	Health    []byte
-	Result    []byte          // a confirmation, an answer or a certificate
+	Crowded   bool
+	Result    []byte          // a confirmation, an answer, a certificate or advice
 	Refusal   *protocol.Error // in place of the result
 }
 
@@ -69,6 +70,7 @@ const (
 	frameHealth
 	frameResult
 	frameRefusal
+	frameCrowded
 
 	frameHeader = 5
 	maxFrames   = 1 << 16
@@ -86,8 +88,11 @@ func (r Reply) Encode() (b []byte) {
 	if r.Health != nil {
 		b = appendFrame(b, frameHealth, r.Health)
 	}
+	if r.Crowded {
+		b = appendFrame(b, frameCrowded, nil)
+	}
 	if no := r.Refusal; no != nil {
-		wait := binary.BigEndian.AppendUint32(nil, uint32(no.RetryAfter.Milliseconds()))
+		wait := appendDuration(nil, no.RetryAfter)
 		return appendFrame(b, frameRefusal, append(wait, string(no.Code)+" "+no.Message...))
 	}
 	return appendFrame(b, frameResult, r.Result)
@@ -108,6 +113,8 @@ func ReadReply(from io.Reader) (r Reply, err error) {
 			r.Handovers = append(r.Handovers, content)
 		case frameHealth:
 			r.Health = content
+		case frameCrowded:
+			r.Crowded = true
 		case frameResult:
 			r.Result = content
 			return r, nil
@@ -136,6 +143,5 @@ func decodeRefusal(b []byte) (*protocol.Error, error) {
 		return nil, errBadReply
 	}
 	code, message, _ := bytes.Cut(b[4:], []byte(" "))
-	wait := time.Duration(binary.BigEndian.Uint32(b)) * time.Millisecond
-	return &protocol.Error{Code: protocol.Code(code), Message: string(message), RetryAfter: wait}, nil
+	return &protocol.Error{Code: protocol.Code(code), Message: string(message), RetryAfter: readDuration(b)}, nil
 }

@@ -52,6 +52,11 @@ func expect[T comparable](t *testing.T, what string, got, want T) {
 	}
 }
 
+func counts(s report.Spends) report.Spends {
+	s.MeanBytes = 0
+	return s
+}
+
 func outcomes(s report.Syncs) [3]int { return [3]int{s.Done, s.Cut, s.Unfinished} }
 
 func TestLong_EachDeviceActionIsCountedAsItsWorkloadSays(t *testing.T) {
@@ -65,18 +70,18 @@ func TestLong_EachDeviceActionIsCountedAsItsWorkloadSays(t *testing.T) {
 				return
 			}
 			e := r.Events
-			expect(t, "before any grant", e[0].Spends, report.Spends{Refused: 6, RefusedAffordable: 6})
+			expect(t, "before any grant", counts(e[0].Spends), report.Spends{Refused: 6, RefusedAffordable: 6})
 			expect(t, "set-up's syncs", outcomes(e[1].Syncs), [3]int{10, 0, 0})
-			expect(t, "crashed and replayed", e[2].Spends, report.Spends{Saved: 24, Confirmed: 24})
+			expect(t, "crashed and replayed", counts(e[2].Spends), report.Spends{Saved: 24, Confirmed: 24})
 			expect(t, "their syncs and replays", outcomes(e[2].Syncs), [3]int{16, 0, 0})
 			expect(t, "signal too short to connect", outcomes(e[3].Syncs), [3]int{0, 2, 0})
-			expect(t, "left to the closing syncs", e[3].Spends, report.Spends{Saved: 2, Confirmed: 2})
+			expect(t, "left to the closing syncs", counts(e[3].Spends), report.Spends{Saved: 2, Confirmed: 2})
 			expect(t, "closing syncs", r.ClosingSyncs.Done, 2)
-			expect(t, "lost", e[4].Spends, report.Spends{Saved: 1})
+			expect(t, "lost", counts(e[4].Spends), report.Spends{Saved: 1})
 			expect(t, "a lost device's syncs", e[4].Syncs, report.Syncs{})
-			expect(t, "restored", e[5].Spends, report.Spends{Saved: 2, Confirmed: 1})
-			expect(t, "beyond the limit", e[6].Spends, report.Spends{Refused: 1})
-			expect(t, "after a surrender", e[7].Spends, report.Spends{Refused: 1, RefusedAffordable: 1})
+			expect(t, "restored", counts(e[5].Spends), report.Spends{Saved: 2, Confirmed: 1})
+			expect(t, "beyond the limit", counts(e[6].Spends), report.Spends{Refused: 1})
+			expect(t, "after a surrender", counts(e[7].Spends), report.Spends{Refused: 1, RefusedAffordable: 1})
 			if wait := e[2].Wait.P50; wait < 100 {
 				t.Errorf("a sync on a fresh connection, 100 ms away, took %v ms", wait)
 			}
@@ -96,7 +101,7 @@ func TestLong_DrawnAndRealReceiptsAllSettleThoughSomePayersNeverReturn(t *testin
 			if call(t, 0, &r, "run", "testdata/receipts.json", "--nodes", "4", "--workers=3", mode); t.Failed() {
 				return
 			}
-			expect(t, "spends", r.Spends, report.Spends{Saved: 72, Confirmed: 72})
+			expect(t, "spends", counts(r.Spends), report.Spends{Saved: 72, Confirmed: 72})
 			expect(t, "given and settled by the workload's syncs", [2]int{r.Receipts.Given, r.Events[3].Receipts.Settled}, [2]int{72, 72})
 			if r.Receipts.HandedIn == 0 || r.Informed.P50 < r.Wait.P50 || r.Syncs.Connections < 1 {
 				t.Errorf("receipts %+v, informed %+v, wait %+v, syncs %+v", r.Receipts, r.Informed, r.Wait, r.Syncs)
@@ -173,7 +178,10 @@ func TestShardsAreCheckedTogetherAndOnlyIfNoneIsMissing(t *testing.T) {
 
 	var r report.Report
 	call(t, 0, &r, append([]string{"check", key, enrolment}, records...)...)
-	expect(t, "spends", r.Spends, report.Spends{Saved: 1800, Confirmed: 1800})
+	expect(t, "spends", counts(r.Spends), report.Spends{Saved: 1800, Confirmed: 1800})
+	if mean := r.Spends.MeanBytes; mean < 20 || mean > 30 {
+		t.Errorf("a spend took %.1f bytes, where typed ones take about 13 and requested ones over 30", mean)
+	}
 	expect(t, "receipts, most of them from another shard", r.Receipts.Settled, 450)
 	var failure struct{ Message string }
 	call(t, 1, &failure, "check", key, enrolment, records[0], records[1])
@@ -238,7 +246,7 @@ func TestLong_ACrowdWaitsItsTurnAndAddsNoWork(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "1")
 	var r report.Report
 	call(t, 0, &r, "run", "testdata/crowd.json")
-	const once = 1100 // bytes up, for a device that comes alone
+	const once = 4300 // bytes up, for a device that comes alone
 	if r.Syncs.Connections > 5 || r.Syncs.BytesUp > 3*once {
 		t.Errorf("each device made %.1f connections, and sent %d bytes", r.Syncs.Connections, r.Syncs.BytesUp)
 	}

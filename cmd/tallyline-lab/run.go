@@ -60,6 +60,9 @@ folder is then kept. docs/lab.md describes workloads and the report.`,
 	// dues. With 5,1.5, devices with small logs were informed 92 ms later (journal/cost-of-restructuring.md).
 	cmd.Flags().StringVar(&dues, "dues", "", "charge one month's dues at the start, and a share of all sales: `AMOUNT,PERCENT`")
 	cmd.Flags().IntVar(&machine.options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
+	// --profiles shows where the lab's own time and memory go. It is off since it writes two files every five seconds.
+	// Turn it on when the lab runs late (journal/an-honest-lab.md).
+	cmd.Flags().StringVar(&machine.options.Profiles, "profiles", "", "keep CPU and heap profiles of one process of devices in `DIR`")
 	// --processes makes devices real, with files that they fsync. It is off since each then takes 3.0 MiB, and 4.2 at its
 	// peak, at the median (journal/a-process-for-each-device.md). Turn it on when the devices' own disks and memory matter.
 	cmd.Flags().BoolVar(&machine.options.Processes, "processes", false, "give each device that acts after time 0 a process and files of its own")

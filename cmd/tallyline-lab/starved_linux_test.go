@@ -22,7 +22,7 @@ func TestLong_AStarvedRunLosesNothingAndSaysThatItWasStarved(t *testing.T) {
 	if call(t, 0, &r, "run", "testdata/starved.json", "--workers=4"); t.Failed() {
 		return
 	}
-	expect(t, "spends", r.Spends, report.Spends{Saved: 610, Confirmed: 610})
+	expect(t, "spends", counts(r.Spends), report.Spends{Saved: 610, Confirmed: 610})
 	expect(t, "receipts given, settled and refused", [3]int{r.Receipts.Given, r.Receipts.Settled, r.Receipts.Refused}, [3]int{610, 610, 0})
 	expect(t, "syncs", outcomes(r.Events[3].Syncs), [3]int{300, 0, 0})
 

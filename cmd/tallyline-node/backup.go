@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
+	"ferrowmere.coop/tallyline/internal/node/mirror"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
 )
@@ -29,29 +31,61 @@ func (r copied) Text(w io.Writer) {
 }
 
 func backupCommand() *cobra.Command {
-	var from, to string
-	var noKey bool
+	var from, to, charter, listen string
+	var noKey, follow bool
 	cmd := &cobra.Command{
-		Use:   "backup --dir DIR --to BACKUP",
-		Short: "Copy a node's key, configuration and archive, while it runs",
+		Use:   "backup (--dir DIR | --follow --charter FILE) --to BACKUP",
+		Short: "Copy a node's key, configuration and archive, or keep a mirror of the archive",
 		Long: `Copy all of a node that cannot be made again: its key, its configuration, the
 charter and the archive. The node may be running.
 
-Backing up to the same folder again adds only the new blocks. Every block is
-checked on the way, and so are the charter and the handovers. If the node has
-less than the backup, or another history, the backup keeps what it has.`,
+Backing up to the same folder again adds the new blocks, reads all the old ones,
+and mends any that are damaged. It fails if it cannot. If the node has
+less than the backup, or another history, the backup keeps what it has.
+
+With --follow it is a mirror: it runs until SIGTERM, on any machine, and fetches each
+block once it is certified. It has no node's key. At its start it logs a key of its own,
+which each operator must put under "mirrors" in the node's config.json.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
+			switch {
+			case follow && (charter == "" || from != ""):
+				return nil, cli.Usagef("a mirror fetches from the whole committee, so give --charter, and no --dir")
+			case follow:
+				return nil, runMirror(cmd.Context(), charter, to, listen, newLogger(cmd, slog.LevelInfo))
+			case from == "" || charter != "" || cmd.Flags().Changed("listen"):
+				return nil, cli.Usagef("give --dir for a backup; --charter and --listen go with --follow")
+			}
 			return copyNode(cmd.Context(), from, to, noKey)
 		}),
 	}
 	cmd.Flags().StringVar(&from, "dir", "", "the node's folder")
 	cmd.Flags().StringVar(&to, "to", "", "the backup's folder: a new one, or this node's last backup")
-	// --no-key lets an outsider audit with no secret. It is off since such a copy cannot be restored. Turn it on for
+	// --no-key lets an outsider audit with no secret. It is off since such a copy does not guard the key. Turn it on for
 	// a copy that goes to an auditor. Its gain was not measured; journal/audit.md says why an audit needs no key.
-	cmd.Flags().BoolVar(&noKey, "no-key", false, "make a copy for an auditor: it has every payment but no secret key, so it cannot be restored")
-	cli.Require(cmd, "dir", "to")
+	cmd.Flags().BoolVar(&noKey, "no-key", false, "make a copy for an auditor: it has every payment but no secret key")
+	// --follow brings what a loss of all disks costs from a day down to about a second (journal/mirrors.md). It is off since a
+	// mirror does not guard a node's key. Run one, on a machine of its own, beside the operators' backups.
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep a mirror: fetch each new block from the committee, until stopped")
+	cmd.Flags().StringVar(&charter, "charter", "", "with --follow: the charter's `FILE`")
+	cmd.Flags().StringVar(&listen, "listen", ":7404", "with --follow: the `HOST:PORT` at which the nodes call the mirror")
+	cli.Require(cmd, "to")
 	return cmd
+}
+
+func runMirror(ctx context.Context, charter, dir, listen string, log *slog.Logger) error {
+	roster, err := cli.ReadCharter(charter)
+	if err != nil {
+		return err
+	}
+	folder, err := home.OpenMirror(dir, roster)
+	if err != nil {
+		return err
+	}
+	if roster, err = withSaved(roster, folder); err != nil {
+		return err
+	}
+	return mirror.Run(ctx, folder, roster, listen, log)
 }
 
 func restoreCommand() *cobra.Command {
@@ -62,13 +96,16 @@ func restoreCommand() *cobra.Command {
 		Long: `Make a node's folder from a backup, however old. When the node starts, it replays
 the archive and fetches the rest from its peers before it votes or answers.
 
+A mirror has no node's key. To restore from one, DIR must already have the node's
+node.key and config.json, and no data that a node has run on.
+
 Make sure that the old machine is off: two nodes with one key count as a liar.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
 			return copyFolder(cmd.Context(), from, to, false, true)
 		}),
 	}
-	cmd.Flags().StringVar(&from, "from", "", "the backup's folder")
+	cmd.Flags().StringVar(&from, "from", "", "the folder of a backup, or of a mirror")
 	cmd.Flags().StringVar(&to, "dir", "", "the node's new folder")
 	cli.Require(cmd, "from", "dir")
 	return cmd
@@ -81,15 +118,7 @@ func copyNode(ctx context.Context, from, to string, noKey bool) (cli.Result, err
 // copyFolder both backs up and restores, because a backup is itself a node's folder. The record of the node's last vote
 // is left out on purpose: with an old one, the node could contradict votes that it has since signed.
 func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cli.Result, error) {
-	source, err := home.Open(from)
-	if err != nil {
-		return nil, err
-	}
-	copyTo := source.CopyTo
-	if noKey {
-		copyTo = source.CopyPublicTo
-	}
-	target, err := copyTo(to)
+	source, target, err := copyHome(from, to, noKey, restoring)
 	if err != nil {
 		return nil, err
 	}
@@ -108,4 +137,19 @@ func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cl
 		}
 	}
 	return copied{Dir: to, Height: height, noKey: noKey}, nil
+}
+
+// copyHome copies what lies outside the data. A source with no node's key can give only its charter.
+func copyHome(from, to string, noKey, restoring bool) (source, target *home.Home, err error) {
+	switch source = home.At(from); {
+	case noKey:
+		target, err = source.CopyPublicTo(to)
+	case restoring && !source.HasKey():
+		target, err = source.RestoreTo(to)
+	default:
+		if source, err = home.Open(from); err == nil {
+			target, err = source.CopyTo(to)
+		}
+	}
+	return source, target, err
 }

@@ -205,21 +205,6 @@ func TestAnAuditThatCannotMakeItsLockDoesNotBlameARunningNodeOrTheArchive(t *tes
 	require.Contains(t, out.String(), `"error":"unwritable"`)
 }
 
-func TestARestoredNodeKnowsTheOrdersThatItHadUsed(t *testing.T) {
-	node, handOver := nodeWithHandovers(t)
-	handOver()
-	backup, restored := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "restored")
-	for _, order := range []string{"aa", "bb"} {
-		require.NoError(t, os.RemoveAll(node.UsedOrdersDir())) // The backup must keep what the node has lost.
-		require.NoError(t, os.Mkdir(node.UsedOrdersDir(), 0o700))
-		require.NoError(t, os.WriteFile(filepath.Join(node.UsedOrdersDir(), order), nil, 0o600))
-		fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
-	}
-	fixture.Must(copyFolder(t.Context(), backup, restored, false, true))
-	require.FileExists(t, filepath.Join(home.At(restored).UsedOrdersDir(), "aa"))
-	require.FileExists(t, filepath.Join(home.At(restored).UsedOrdersDir(), "bb"))
-}
-
 // The operator has run init on the new machine, and removed only its key. The restored node must not take itself for one that never voted.
 func TestARestoredNodeIsNotNewWhateverInitLeftInItsFolder(t *testing.T) {
 	node, handOver := nodeWithHandovers(t)

@@ -56,9 +56,8 @@ func demo(ctx context.Context, committee *local.Committee, c *client.Client) (ac
 		accounts, devices = append(accounts, account), append(devices, d)
 	}
 	// The grants come last, because a payee doubts a receipt whose grant is older than its own account.
-	for i, d := range devices {
-		history := client.OpenHistory(folder.History(accounts[i].Device))
-		if _, err := c.Refresh(ctx, d, history, client.ReconnectOptions{MaxNews: client.NewestLines}); err != nil {
+	for _, d := range devices {
+		if _, err := c.Refresh(ctx, d, client.ReconnectOptions{MaxNews: client.NewestLines}); err != nil {
 			return nil, fmt.Errorf("syncing a demo device: %w", err)
 		}
 	}
@@ -90,7 +89,7 @@ func openDemoAccount(ctx context.Context, committee *local.Committee, c *client.
 	if err := home.WriteJSON(filepath.Join(account.Device, "charter.json"), committee.Roster.Charter); err != nil {
 		return account, nil, err
 	}
-	config := device.Config{Roster: committee.Roster, History: client.OpenHistory(folder.History(account.Device))}
+	config := device.Config{Roster: committee.Roster}
 	d, err := device.Create(folder.Open(account.Device), config, device.Identity{Key: key, Account: opened.Account, Device: opened.Device})
 	if err != nil {
 		return account, nil, err

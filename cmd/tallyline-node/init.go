@@ -12,6 +12,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/webcert"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -98,6 +99,9 @@ func initNode(f initFlags) (cli.Result, error) {
 		return nil, cli.Usagef("--port %d leaves no room for the next two", f.port)
 	}
 	config, err := f.config()
+	if err == nil {
+		err = webcert.Check(config.WebCertificate, f.host)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -11,10 +11,13 @@ import (
 // judge draws the conclusions from what the nodes have said of themselves and of each other.
 func (s *committeeStatus) judge(f int, now time.Time) {
 	s.Warnings = []string{}
-	var ready, behind []string
+	var ready, behind, unconfirmed []string
 	for i, n := range s.Nodes {
 		if n.Problem == "" && n.Epoch < s.Epoch {
 			behind = append(behind, n.Name)
+		}
+		if n.Unconfirmed {
+			unconfirmed = append(unconfirmed, n.Name)
 		}
 		if s.naming(n.Name, func(h api.Health) []string { return h.Liars }) > f {
 			s.Nodes[i].State = lying
@@ -29,10 +32,16 @@ func (s *committeeStatus) judge(f int, now time.Time) {
 	if len(behind) > f {
 		s.warn(`%q do not know of the handover that began epoch %d. If that lasts, read "If a handover is lost" in the runbook.`, behind, s.Epoch)
 	}
+	if len(unconfirmed) > 0 {
+		s.warn("%q vote, but syncs through them are not confirmed in time. Look for slow disks, slow or broken links, and wrong clocks.", unconfirmed)
+	}
 	s.count(ready, f)
 	for _, n := range s.Nodes {
 		if len(n.Liars) > 0 {
 			s.warn("%s says that it has caught %q lying.", n.Name, n.Liars)
+		}
+		if c := n.WebCertificate; c != nil && c.Overdue {
+			s.warn("the web certificate of %s %s. Its log says why.", n.Name, c.Problem(now))
 		}
 		if n.ClockIsOff() {
 			s.warn("the clock of %s is %s its peers'.", n.Name, offBy(n.ClockSkew.Std()))

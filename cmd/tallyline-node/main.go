@@ -14,7 +14,7 @@ func main() {
 		auditCommand(),
 		backupCommand(),
 		restoreCommand(),
-		recoverCommand(),
+		freezeCommand(), restoredCommand(),
 		vouchCommand(),
 		siteCommand(),
 	))

@@ -14,7 +14,7 @@ import (
 const garbageBytes = 300 << 20
 
 // limitGarbage collects more often as the heap grows, unless the operator has set GOGC. Go would let the heap double,
-// but most of a large one is the ledger and the runs kept for payees, which have few pointers and so are cheap to keep.
+// but most of a large one is the ledger and the index's latest items, which have few pointers and so are cheap to keep.
 func limitGarbage(ctx context.Context) {
 	live, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, uint64(100)
 	// Setting GOGC turns this off, and fixes the trade of memory for CPU. Leave it unset except to experiment:

@@ -67,8 +67,8 @@ func statusCommand() *cobra.Command {
 		Long: `Ask every node how it is, and say how many more could stop before syncs do.
 
 Heights are proved by certificates; the rest is each node's own word, unless more than
-f others contradict it. A node is ready only if it votes and blocks are being
-certified. The exit status is 1 if fewer than a quorum are ready, unless the rest of a
+f others contradict it. A node is ready only if it votes and its trial commands are
+confirmed. The exit status is 1 if fewer than a quorum are ready, unless the rest of a
 quorum vote and lack only links that syncs can do without.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
@@ -155,7 +155,7 @@ func (s *nodeStatus) read(reply client.Status, roster *protocol.Roster) (err err
 		return err
 	}
 	s.Certified, s.Time = certificate.Outcome.Height, certificate.Outcome.Time
-	return s.roster.VerifyCertificate(certificate)
+	return s.roster.Until(min(s.Epoch, s.roster.Epoch())).VerifyCertificate(certificate) // Nodes that have lost a handover go on past it.
 }
 
 func (s committeeStatus) Text(w io.Writer) {

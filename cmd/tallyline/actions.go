@@ -26,9 +26,9 @@ var actionCommands = []actionCommand{
 	{protocol.Resume, "account", "resume --charter FILE --recovery FILE", nil,
 		"Lift a pause", "A device may not do this, since it may be in a thief's hands."},
 	{protocol.SetLimit, "account", "limit --charter FILE --key FILE --account NUMBER AMOUNT", []argument{amountArgument},
-		"Set an account's credit limit (stewards)", "A lower limit takes hold as the account's grants and debt drain."},
+		"Set an account's credit limit (stewards)", "Its devices can still pay what they carry until they sync. A debt above the new limit stays owed."},
 	{protocol.SetAdvanceCap, "account", "advance-cap --charter FILE --key FILE --account NUMBER AMOUNT", []argument{amountArgument},
-		"Set the most that the reserve may advance to an account (stewards)",
+		"Set the most that the cooperative may advance to an account (stewards)",
 		"Until this is set, it is the share of the credit limit that the charter names."},
 	{protocol.Suspend, "account", "suspend --charter FILE --key FILE --account NUMBER", nil,
 		"Stop an account's refills until it is reinstated (stewards)",
@@ -38,8 +38,8 @@ var actionCommands = []actionCommand{
 		"Its devices are refilled at their next sync. A closed account's limit stays 0 until you set it."},
 	{protocol.CloseAccount, "account", "close --charter FILE --key FILE ACCOUNT", []argument{accountArgument},
 		"Close an account: end its credit limit, its refills and its monthly dues (stewards)",
-		"Its devices can pay what they carry until it expires, and give back the rest at their next\n" +
-			"sync, or sooner with \"surrender\". Payments to it still arrive. Settle a debt\n" +
+		"Each of its devices gives back what it carries at its next sync, and can pay from that\n" +
+			"until then, or until it expires. Payments to the account still arrive. Settle a debt\n" +
 			"with \"account write-off\", and what is left over with \"cooperative pay --from\"."},
 	{protocol.WriteOff, "account", "write-off --charter FILE --key FILE --ref NAME ACCOUNT AMOUNT", []argument{accountArgument, amountArgument},
 		"Have the cooperative pay a closed account's advance, and then its debt (stewards)",
@@ -71,7 +71,7 @@ var actionCommands = []actionCommand{
 	// without (journal/grant-sizing.md, seed 11). It starts at 0 since an advance may never be
 	// repaid (journal/lost-devices.md). Fund it once the board has agreed what it can lose.
 	{protocol.SetLimit, "reserve", "fund --charter FILE --key FILE AMOUNT", []argument{amountArgument},
-		"Set the reserve's limit: the most that all advances together may come to",
+		"Set the cooperative's lending limit: the most that all advances together may come to",
 		"The cooperative may never get an advance back: the member may be lying, or the device\n" +
 			"may never turn up. At 0 it lends nothing, and held credit stays held."},
 }

@@ -27,6 +27,9 @@ steward's can read it too.`,
 		if err != nil {
 			return nil, err
 		}
+		if view.SalesOnly {
+			return nil, cli.Errorf(protocol.NotAllowed, "a till for staff sees only sales and their refunds; ask on another device, or with the recovery key")
+		}
 		if s.device == nil {
 			return balanceOf(view, 0), nil
 		}
@@ -48,7 +51,9 @@ func (b balance) Text(w io.Writer) {
 	fmt.Fprintf(w, "%s, account %s\n\n", b.Name, b.Account)
 	table(w, func(row row) {
 		row("  Balance", money(b.Balance))
-		row("+ Credit limit", money(b.Limit))
+		if row("+ Credit limit", money(b.SetLimit)); b.BeyondLimit() > 0 {
+			row("+ Still out above it", money(b.BeyondLimit()))
+		}
 		row("- On devices", money(b.Escrow))
 		row("= Free", money(b.Free))
 	})
@@ -105,7 +110,9 @@ func (b balance) explain(d protocol.DeviceView) string {
 	if d.Want > 0 && !d.Lost {
 		why = append(why, "asks to carry "+d.Want.String())
 	}
-	if d.Cap != protocol.MaxAmount {
+	if d.CapPending() {
+		why = append(why, fmt.Sprintf("its cap of %s a day is pending until it syncs, so it can still pay up to %s", d.Cap, d.Escrow))
+	} else if d.Cap != protocol.MaxAmount {
 		why = append(why, "capped at "+d.Cap.String()+" a day")
 	}
 	return strings.Join(why, "; ")
@@ -119,12 +126,14 @@ func (b balance) remarks() (remarks []string) {
 	}
 	add(b.TiedUp.Amount > 0, "%s is tied up on devices that are lost or expired, and may have made payments that nobody\n"+
 		"has heard of yet. What such a device has not spent comes back if it ever syncs.\n%s", b.TiedUp.Amount, b.prospects())
-	add(b.Advanced > 0, "%s of the balance is an advance from the reserve. It is paid back out of free credit\n"+
+	add(b.Advanced > 0, "%s of the balance is an advance from the cooperative. It is paid back out of free credit\n"+
 		"once it is no longer held.", b.Advanced)
-	add(b.SetLimit < b.Limit && !b.Closed, "The stewards have lowered the limit to %s. That takes hold as grants and debt drain.", b.SetLimit)
+	add(b.BeyondLimit() > 0, "%s more than the limit is still out, from before the stewards lowered it. That falls as the\n"+
+		"devices sync and give credit back, and as the account is paid.", b.BeyondLimit())
 	add(b.Paused, "Refills are paused. Lift the pause with `tallyline account resume` and the recovery key.")
 	add(b.DuesOwed > 0, "%s of dues is owed. It is taken from free credit, ahead of any refill.", b.DuesOwed)
-	add(b.Closed, "The stewards have closed the account: its devices get no refills. Payments to it still arrive.")
+	add(b.Vacant, "An accepted loss has left this number vacant, and payments to it are held. `account open --number` gives it back to its member.")
+	add(b.Closed && !b.Vacant, "The stewards have closed the account: its devices get no refills. Payments to it still arrive.")
 	add(b.Suspended && !b.Closed, "The stewards have suspended the account: its devices get no refills.")
 	return remarks
 }
@@ -133,16 +142,16 @@ func (b balance) remarks() (remarks []string) {
 func (b balance) prospects() string {
 	var text []string
 	if t := b.TiedUp; t.Advance > 0 {
-		text = append(text, fmt.Sprintf("From %s the reserve advances up to %s against it, when another device runs short:\n"+
+		text = append(text, fmt.Sprintf("From %s the cooperative advances up to %s against it, when another device runs short:\n"+
 			"use `sync --want` or `pay --fetch`.", when(t.From.Std()), t.Advance))
 	}
 	switch {
 	case b.TiedUp.Bound == client.ByCap:
 		text = append(text, fmt.Sprintf("This account's advances are capped at %s; only the stewards can allow more.", b.AdvanceCap))
 	case b.TiedUp.Bound == client.ByReserve && b.TiedUp.Advance > 0:
-		text = append(text, "That is all that the reserve has left.")
+		text = append(text, "That is all that the cooperative can still lend.")
 	case b.TiedUp.Bound == client.ByReserve:
-		text = append(text, "The reserve has nothing to lend, so there is no other way back unless the stewards fund it.")
+		text = append(text, "The cooperative has nothing to lend, so there is no other way back unless the stewards raise its lending limit.")
 	}
 	return strings.Join(text, "\n")
 }

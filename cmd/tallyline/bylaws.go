@@ -61,8 +61,8 @@ is still in the inbox or being passed around is void: draft those again.`,
 func changePeriodsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "change --charter FILE --key FILE [--grant-lifetime DURATION] [--claim-window DURATION] [--advance-percent N]",
-		Short: "Change how long grants last, and when and how much the reserve advances",
-		Long: `Change how long grants last, and when and how much the reserve advances.
+		Short: "Change how long grants last, and when and how much the cooperative advances",
+		Long: `Change how long grants last, and when and how much the cooperative advances.
 
 A grant that is already out keeps its own lifetime and claim window. Each device
 gets the new ones with its next refill.`,
@@ -70,7 +70,7 @@ gets the new ones with its next refill.`,
 	}
 	var lifetime, window cli.Duration
 	cmd.Flags().Var(&lifetime, "grant-lifetime", "how long a device may pay without syncing")
-	cmd.Flags().Var(&window, "claim-window", "how long after expiry the reserve may advance a hold")
+	cmd.Flags().Var(&window, "claim-window", "how long after expiry the cooperative may advance a hold")
 	percent := cmd.Flags().Int("advance-percent", 0, "the cap on an account's advances, as a share of its limit")
 	cmd.MarkFlagsOneRequired("grant-lifetime", "claim-window", "advance-percent")
 	return amending(cmd, func() (steward.Amendment, error) {

@@ -88,7 +88,7 @@ opens receipts: it is sealed to each node and then forgotten.`,
 	flags.StringVar(&charter.Name, "name", "", "the cooperative's name")
 	flags.IntVar(&charter.Threshold, "threshold", 0, "how many stewards must sign the charter, and each order")
 	flags.Var(&lifetime, "grant-lifetime", "how long a device may pay without syncing")
-	flags.Var(&window, "claim-window", "how long after expiry the reserve may advance a hold; one lifetime unless given")
+	flags.Var(&window, "claim-window", "how long after expiry the cooperative may advance a hold; one lifetime unless given")
 	flags.IntVar(&charter.AdvancePercent, "advance-percent", protocol.DefaultAdvancePercent, "the cap on an account's advances, as a share of its limit")
 	cli.Require(cmd, "name", "threshold")
 	return cmd

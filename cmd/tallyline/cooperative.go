@@ -12,51 +12,13 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func setLevyCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "set --charter FILE --key FILE [--monthly AMOUNT] [--percent P]",
-		Short: "Set every member's dues: a monthly amount, a share of sales, or both",
-		Long: `Set every member's dues: a monthly amount, a share of sales, or both.
-
-The part that you leave out becomes 0. Dues come out of free credit, never out of what a
-device carries; the rest is owed. "tallyline overview" shows the dues in force.`,
-		Args: cobra.NoArgs,
-	}
-	// Dues give the cooperative an income. A new ledger has none, since they are the members' to decide; set
-	// them once they have. Their gain was not measured. journal/dues.md has their design and what they cost.
-	monthly := cmd.Flags().String("monthly", "", "the `AMOUNT` that falls due on the first of each month")
-	percent := cmd.Flags().String("percent", "", "the share of each sale, as a percentage `P` like 1.5")
-	// --now brings the first month's dues in at once. It is off so that a mistyped amount can be corrected before it reaches
-	// anybody. Turn it on once the amount is checked, if this month is owed. Its gain was not measured (journal/dues.md).
-	now := cmd.Flags().Bool("now", false, "also charge one month at once")
-	ref := cmd.Flags().String("ref", "", "with --now: the `NAME` under which that month is charged once (default: the present month, like 2027-01)")
-	return online(draftable(cmd), byStewards, func(s *session, _ []string) (cli.Result, error) {
-		if *monthly == "" && *percent == "" {
-			return nil, cli.Usagef("give --monthly, --percent or both; --monthly 0 ends the dues")
-		}
-		if *ref != "" && !*now {
-			return nil, cli.Usagef("--ref goes with --now")
-		}
-		levy, err := protocol.ParseLevy(*monthly, *percent)
-		if err != nil {
-			return nil, err
-		}
-		result, err := s.named(protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: *now, Ref: *ref})
-		if protocol.CodeOf(err) == protocol.NameUsed { // The ledger's advice names no flags.
-			err = cli.Errorf(protocol.NameUsed, "a month has been charged already, so nothing was changed; "+
-				"leave out --now to change only the rates, or give a new --ref to charge a further month")
-		}
-		return result, err
-	})
-}
-
 func payOutCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pay --charter FILE --key FILE --ref NAME ACCOUNT AMOUNT",
-		Short: "Pay someone from the cooperative's funds, or from what a closed account has left",
+		Short: "Pay someone from the cooperative's account, or from what a closed account has left",
 		Args:  cobra.ExactArgs(2),
 	}
-	from := cmd.Flags().String("from", protocol.Reserve.String(), "pay from the closed account with this `NUMBER`")
+	from := cmd.Flags().String("from", protocol.Reserve.String(), "pay from the closed or vacant account with this `NUMBER`")
 	ref := cmd.Flags().String("ref", "", "the payment's `NAME`, for both statements; a payee is paid only once under it")
 	cli.Require(cmd, "ref")
 	return online(draftable(cmd), byStewards, func(s *session, args []string) (_ cli.Result, err error) {
@@ -69,20 +31,26 @@ func payOutCommand() *cobra.Command {
 }
 
 func makeGoodCommand() *cobra.Command {
-	return online(draftable(&cobra.Command{
-		Use:   "make-good --charter FILE --key FILE ACCOUNT AMOUNT DEVICE:SEQ",
+	cmd := &cobra.Command{
+		Use:   "make-good --charter FILE --key FILE [--from NUMBER] ACCOUNT AMOUNT DEVICE:SEQ",
 		Short: "Pay a payee, once, for a payment from a barred device, or one that waits",
 		Long: `Pay a payee, once, for a payment from a barred device, or one that waits.
 
 Read the amount and DEVICE:SEQ off the payee's own till: the committee cannot check the amount.
-If the device is barred, give the longer claim number that the till shows in place of DEVICE:SEQ.
-If the payment is confirmed after all, the cooperative gets its money back.
+If the device is barred, give the longer receipt number that the till shows in place of DEVICE:SEQ.
+With --from, the device's own account pays, and any unpaid payment of a lost device will do.
+If the payment is confirmed after all, the money goes back.
 A number pays a payee once: for a second sale under the same number, use "cooperative pay".`,
 		Args: cobra.ExactArgs(3),
-	}), byStewards, func(s *session, args []string) (cli.Result, error) {
+	}
+	from := cmd.Flags().String("from", protocol.Reserve.String(), "charge the account with this `NUMBER`, whose device it is, and not the cooperative")
+	return online(draftable(cmd), byStewards, func(s *session, args []string) (cli.Result, error) {
 		action := protocol.Action{Kind: protocol.MakeGood}
-		if err := fill(&action, args, payeeArgument, amountArgument, spendArgument); err != nil {
+		if err := fill(&action, append(args, *from), payeeArgument, amountArgument, spendArgument, accountArgument); err != nil {
 			return nil, err
+		}
+		if action.Account != protocol.Reserve {
+			action.Kind = protocol.ChargePayer
 		}
 		if len(s.keys) == 0 {
 			return nil, cli.Usagef("give --key, to look the payment up")

@@ -8,8 +8,10 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -20,7 +22,7 @@ func TestReceiveFailsForEveryDoubtThatIsNotTheSellersToWeigh(t *testing.T) {
 		device.Stranded: true, device.ConfirmedBeforeLoss: true, device.RestoredCopy: true, device.WrongTill: true, device.ReceiptExpired: true,
 		device.NewAccount: false, device.PayerLost: false, device.NeedsPayer: false, device.MuchUnconfirmed: false, device.OutsideTerms: false,
 	} {
-		_, err := judged(d, client.Received{Received: device.Received{Progress: device.Pending, Why: why}}, device.Bill{})
+		_, err := judged(d, member.Verdict{Taken: sales.Taken{Received: device.Received{Progress: device.Pending, Why: why}}, Doubt: sales.DoubtOf(why)})
 		require.Equal(t, fails, err != nil, why)
 	}
 }

@@ -26,7 +26,7 @@ func (s *session) enrolledIn(dir string, d *device.Device) enrolled {
 	id := d.Identity()
 	if id.Device != 0 {
 		if view, err := s.Reader(id.Key).Account(s.ctx, id.Account); err == nil { // or else it doubts them until then
-			_ = openHistory(dir).KeepAccount(view, d)
+			_ = d.KeepAccount(view)
 		}
 	}
 	return enrolled{id.Account, id.Device, false, dir}
@@ -68,7 +68,7 @@ If the committee has lost the device in DIR, this adds it again, with --recovery
 	flags.Func("replace", "the number of a `DEVICE` that this one replaces, or all; repeat it for several", a.replace)
 	// --receive-only keeps whoever holds the till from spending. It is off since such a device cannot even refund. Turn it on
 	// for a till that staff use. Its gain was not measured; journal/market-day.md has what trying such tills showed.
-	flags.BoolVar(&a.ReceiveOnly, "receive-only", false, "make a till for staff, which takes payments and can never pay")
+	flags.BoolVar(&a.ReceiveOnly, "receive-only", false, "make a till for staff, which takes payments, sees only sales and their refunds, and can never pay")
 	a.signal.register(cmd)
 	online(draftable(cmd), byRecovery|byStewards|onAccount, a.run)
 	cmd.MarkFlagsOneRequired("device", "public-key")
@@ -148,6 +148,12 @@ func (a *addition) add(s *session) (cli.Result, error) {
 	d, err := newDevice(a.dir, s.Roster())
 	if err != nil && !s.hasDropped(d) {
 		return a.doneBefore(s, d, err)
+	} else if err != nil {
+		before, err := client.AsBefore(d)
+		if err != nil {
+			return nil, err
+		}
+		a.Name, a.ReceiveOnly = cmp.Or(a.Name, before.Name), a.ReceiveOnly || before.ReceiveOnly
 	}
 	a.Name, a.Online = cmp.Or(a.Name, nameOfFolder(a.dir)), a.signal.always(s)
 	err = s.Enrol(s.ctx, d, s.account, a.NewDevice, s.keys...)

@@ -4,6 +4,8 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
@@ -48,18 +50,19 @@ func offline(cmd *cobra.Command, run func(d *device.Device, args []string) (cli.
 func folderOf(cmd *cobra.Command) string { return cmd.Flag("device").Value.String() }
 
 func openDevice(dir string) (*device.Device, error) {
-	roster, err := cli.ReadCharter(filepath.Join(dir, charterName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, cli.Errorf(device.NoDevice, "there is no device in %s; check the path, or make one with `tallyline device add`", dir)
-	}
+	config, err := configOf(dir)
 	if err != nil {
 		return nil, err
 	}
-	return device.Open(folder.Open(dir), deviceConfig(dir, roster))
+	return device.Open(folder.Open(dir), config)
 }
 
-func deviceConfig(dir string, roster *protocol.Roster) device.Config {
-	return device.Config{Roster: roster, Recent: recentPayments, History: openHistory(dir)}
+func configOf(dir string) (device.Config, error) {
+	roster, err := cli.ReadCharter(filepath.Join(dir, charterName))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = cli.Errorf(device.NoDevice, "there is no device in %s; check the path, or make one with `tallyline device add`", dir)
+	}
+	return device.Config{Roster: roster, Recent: recentPayments}, err
 }
 
 // newDevice makes a device that is not enrolled yet. If an earlier try left one
@@ -89,7 +92,7 @@ func createDevice(dir string, roster *protocol.Roster) (*device.Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	d, err := device.Create(folder.Open(dir), deviceConfig(dir, roster), device.Identity{Key: key})
+	d, err := device.Create(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments}, device.Identity{Key: key})
 	if err != nil {
 		return nil, err
 	}
@@ -101,4 +104,32 @@ func keepHandovers(charter string, roster *protocol.Roster) {
 	if err := keyfile.Replace(charter+cli.HandoversSuffix, roster.HandoversText()); err != nil {
 		slog.Warn("the committee has changed, but that could not be noted beside the charter", "error", err)
 	}
+}
+
+type moved struct {
+	Folder string `json:"folder"`
+}
+
+func (m moved) Text(w io.Writer) { fmt.Fprintf(w, "The device is now in %s.\n", m.Folder) }
+
+func moveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "move --device DIR NEW_DIR",
+		Short: "Move this device's folder, such as to another disk",
+		Long: `Move this device's folder, such as to another disk.
+
+A folder that is taken to another disk in any other way looks like a copy, and
+stops paying. If this is cut off, run it again.`,
+		Args: cobra.ExactArgs(1),
+	}
+	dir := cmd.Flags().String("device", "", deviceHelp)
+	cli.Require(cmd, "device")
+	cmd.RunE = runE(func(_ *cobra.Command, args []string) (cli.Result, error) {
+		config, err := configOf(*dir)
+		if err != nil {
+			return nil, err
+		}
+		return moved{args[0]}, folder.Move(*dir, args[0], config, charterName)
+	})
+	return cmd
 }

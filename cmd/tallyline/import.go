@@ -42,8 +42,9 @@ func importCommand() *cobra.Command {
   recovery  optional: the public key of a recovery key that the member has made
   devices   optional: up to five public keys from "tallyline device new"
 
-Other columns are ignored, and semicolons may stand for commas. Every line is checked
-before any account is opened. It stops to warn of names that are there twice, have an account, or wait in the inbox.
+It names any other columns, and leaves them out, but it refuses balances and a row of totals.
+Semicolons or tabs may stand for commas. Every line is checked before any account is opened.
+It stops to warn of names that are there twice, have an account, or wait in the inbox.
 The account numbers and new recovery keys are written to DIR/accounts.csv.
 
 If this is cut off, run it again: no account is opened twice.
@@ -56,6 +57,10 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 	// Turn it on after checking each name that is listed. Its gain was not measured, and no journal entry discusses it.
 	namesakes := cmd.Flags().Bool("namesakes", false, "go on although names are repeated or have an account: they are different members")
 	return online(proposable(cmd), byStewards|byClerk, func(s *session, args []string) (cli.Result, error) {
+		job := &importJob{session: s, dir: *dir}
+		if err := job.read(args[0]); err != nil {
+			return nil, err
+		}
 		now, err := s.Recent(s.ctx)
 		if err == nil {
 			now, err = s.Resumed(s.ctx)
@@ -63,7 +68,6 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 		if err != nil {
 			return nil, err
 		}
-		job := &importJob{session: s, dir: *dir}
 		if job.dir == "" {
 			job.dir = strings.TrimSuffix(args[0], filepath.Ext(args[0])) + ".import"
 		}
@@ -183,9 +187,11 @@ type importPlan struct {
 type importJob struct {
 	*session
 	steward.Import
-	dir  string
-	plan importPlan
-	file *orderFile
+	dir    string
+	list   steward.MemberList
+	source protocol.Hash // of the file
+	plan   importPlan
+	file   *orderFile
 }
 
 func (j *importJob) has(name string) bool {
@@ -209,11 +215,7 @@ func (j *importJob) warnOfNewAccounts(p *steward.Proposal, source string) error 
 
 // warnOfDuplicates stops a new import that may give members a second account.
 func (j *importJob) warnOfDuplicates(in steward.Inbox, source string) error {
-	text, err := os.ReadFile(source)
-	if err != nil {
-		return err
-	}
-	found, err := in.Duplicates(j.ctx, j.reader(), text, j.progressed)
+	found, err := in.Duplicates(j.ctx, j.reader(), j.list, j.progressed)
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was imported", source, err)
 	} else if len(found) == 0 {
@@ -240,22 +242,32 @@ func printDuplicates(found []steward.Duplicate) {
 	}
 }
 
-// prepare reads the members, and makes and signs their orders.
-func (j *importJob) prepare(source string, now protocol.Time) error {
-	text, err := os.ReadFile(source)
+// read checks every line of the file, and says which of its columns are left out.
+func (j *importJob) read(source string) error {
+	file, err := os.ReadFile(source)
 	if err != nil {
 		return err
 	}
-	members, err := steward.ParseMembers(text)
-	if err != nil {
+	if j.list, err = steward.ParseMembers(file); err != nil {
 		return fmt.Errorf("%s: %w; nothing was imported", source, err)
 	}
+	j.source = protocol.HashOf(file)
+	for _, heading := range j.list.Unused {
+		fmt.Fprintf(os.Stderr, "The column %q is left out.\n", heading)
+	}
+	j.progressed()
+	return nil
+}
+
+// prepare makes and signs the members' orders.
+func (j *importJob) prepare(source string, now protocol.Time) error {
+	members := j.list.Members
 	if !j.has(planName) && j.clerk != nil { // so that a refused file leaves no plan
 		if err := j.clerk.Allow(members); err != nil {
 			return fmt.Errorf("%s: %w; nothing was imported", source, err)
 		}
 	}
-	plan, err := j.loadPlan(protocol.HashOf(text), now)
+	plan, err := j.loadPlan(j.source, now)
 	if err != nil {
 		return err
 	}
@@ -308,7 +320,7 @@ func (j *importJob) submit() (cli.Result, error) {
 }
 
 func (j *importJob) writeAccounts(opened []protocol.AccountID) (cli.Result, error) {
-	result := imported{Accounts: len(opened), File: filepath.Join(j.dir, accountsName)}
+	result := imported{Accounts: len(opened), File: filepath.Join(j.dir, accountsName), Unused: j.list.Unused}
 	for _, member := range j.Members {
 		result.Devices += len(member.Devices)
 	}
@@ -320,9 +332,10 @@ func (j *importJob) writeAccounts(opened []protocol.AccountID) (cli.Result, erro
 }
 
 type imported struct {
-	Accounts int    `json:"accounts"`
-	Devices  int    `json:"devices"`
-	File     string `json:"file"`
+	Accounts int      `json:"accounts"`
+	Devices  int      `json:"devices"`
+	File     string   `json:"file"`
+	Unused   []string `json:"unused_columns,omitempty"`
 }
 
 func (i imported) Text(w io.Writer) {

@@ -47,11 +47,14 @@ type proposalSummary struct {
 	Account protocol.AccountID `json:"account,omitzero"` // the first that it opened
 	Expires protocol.Time      `json:"expires"`
 	steward.Signatures
-	PartDone int  `json:"orders_done,omitzero"` // if only some are
-	Repeated bool `json:"repeated,omitzero"`    // as in done, or it was proposed before
-	orders   steward.Orders
-	names    steward.Names
-	inFull   bool // with each row of a list
+	PartDone   int      `json:"orders_done,omitzero"` // if only some are
+	Repeated   bool     `json:"repeated,omitzero"`    // as in done, or it was proposed before
+	Warnings   []string `json:"warnings,omitempty"`   // for a steward who may be about to sign
+	DeclinedBy []string `json:"declined_by,omitempty"`
+	orders     steward.Orders
+	names      steward.Names
+	inFull     bool // with each row of a list
+	unpaid     bool // it would have moved money, but its reference had done that already
 }
 
 // withNames adds each member's name to the account's number, for a steward who may be about to sign.
@@ -76,7 +79,9 @@ func (s *session) withNames(proposals ...*steward.Proposal) ([]proposalSummary, 
 			}
 			summary.Actions[i] = sentence.String()
 		}
-		summary.names = names
+		if summary.names = names; p.State.Open() {
+			summary.Warnings = s.warnings(p.Orders.Warnings)
+		}
 		summaries = append(summaries, summary)
 	}
 	return summaries, err
@@ -84,7 +89,7 @@ func (s *session) withNames(proposals ...*steward.Proposal) ([]proposalSummary, 
 
 func (s *session) summarize(p *steward.Proposal) proposalSummary {
 	file := (&orderFile{roster: s.Roster(), orders: p.Orders}).summary()
-	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), p.Repeated(), p.Orders, nil, false}
+	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), p.Repeated(), nil, p.DeclinedBy(s.Roster()), p.Orders, nil, false, p.Repeated() && pays(p.Orders[0].Action)}
 	if len(p.Opened) > 0 {
 		summary.Account = p.Opened[0]
 	}
@@ -95,7 +100,11 @@ func (s *session) summarize(p *steward.Proposal) proposalSummary {
 }
 
 func (p proposalSummary) Text(w io.Writer) {
-	fmt.Fprintf(w, "Proposal %s, by %s: %s\n", p.ID, p.By, p.State)
+	state := string(p.State)
+	if p.unpaid {
+		state = strings.ToLower(notPaidAgain)
+	}
+	fmt.Fprintf(w, "Proposal %s, by %s: %s\n", p.ID, p.By, state)
 	for i, order := range p.orders {
 		if fmt.Fprintf(w, "  %s\n", p.Actions[i]); p.inFull || order.Action.Committee != nil || p.State.Open() && len(order.Action.Openings) == 1 {
 			printRows(w, order.Action, p.names)
@@ -107,8 +116,14 @@ func (p proposalSummary) Text(w io.Writer) {
 	if p.State.Open() {
 		printNumbersAsOf(w, p.orders)
 	}
+	for _, warning := range p.Warnings {
+		fmt.Fprintln(w, "WARNING:", warning)
+	}
 	if len(p.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(p.SignedBy, ", "))
+	}
+	if len(p.DeclinedBy) > 0 {
+		fmt.Fprintf(w, "Declined by %s.\n", strings.Join(p.DeclinedBy, ", "))
 	}
 	if p.PartDone > 0 {
 		fmt.Fprintf(w, "Part of it has been carried out: %d of its %d orders.\n", p.PartDone, len(p.orders))
@@ -125,9 +140,7 @@ func (p proposalSummary) Text(w io.Writer) {
 	case steward.Ready:
 		fmt.Fprintln(w, "Enough have signed, but it has not gone through: run `tallyline order approve` to try again.")
 	case steward.Done:
-		if p.Repeated && p.orders[0].Action.Kind == protocol.SetLevy {
-			fmt.Fprintln(w, duesRepeated)
-		} else if p.Repeated {
+		if p.Repeated {
 			fmt.Fprintln(w, "That had been done before, and was not done a second time.")
 		}
 	case steward.Refused:
@@ -220,6 +233,8 @@ func approveOrderCommand() *cobra.Command {
 				return s.summarize(p), nil
 			} else if slices.Contains(p.Withdrawn, protocol.PublicKeyOf(s.keys[0])) {
 				return nil, cli.Errorf(protocol.NotAllowed, "you have withdrawn from this proposal for good; propose it afresh")
+			} else if p.State == steward.Declined {
+				return nil, cli.Errorf(protocol.NotAllowed, "too many stewards have declined this proposal for it to be carried out; propose it afresh")
 			} else if p.State == steward.Refused {
 				return nil, p.Refusal.Err()
 			}
@@ -256,19 +271,24 @@ func (s *session) checkNames(orders steward.Orders, keys []ed25519.PrivateKey, a
 }
 
 func withdrawOrderCommand() *cobra.Command {
-	return proposalCommand("withdraw", "Take your signature off a proposal for good, even in files that have it",
-		func(s *session, p *steward.Proposal) (cli.Result, error) {
-			for _, key := range s.keys {
-				if err := p.Withdraw(s.ctx, s.Client, key); err != nil {
-					return nil, err
-				}
-			}
-			p, err := s.findProposal(p.ID.String())
-			if err != nil {
-				return nil, err
-			}
-			return s.summarize(p), nil
-		})
+	return proposalCommand("withdraw", "Take your signature off a proposal for good, even in files that have it", (*session).withdraw)
+}
+
+func declineOrderCommand() *cobra.Command {
+	return proposalCommand("decline", "Tell the other stewards that you will never sign a proposal", (*session).withdraw)
+}
+
+func (s *session) withdraw(p *steward.Proposal) (cli.Result, error) {
+	for _, key := range s.keys {
+		if err := p.Withdraw(s.ctx, s.Client, key); err != nil {
+			return nil, err
+		}
+	}
+	p, err := s.findProposal(p.ID.String())
+	if err != nil {
+		return nil, err
+	}
+	return s.summarize(p), nil
 }
 
 func proposeOrderCommand() *cobra.Command {

@@ -8,26 +8,15 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// openHistory opens what a device remembers of its account, in a folder beside its log.
-func openHistory(dir string) *client.History { return client.OpenHistory(folder.History(dir)) }
-
-// pagesPerSync bounds how long a sync spends on an old history. The next one goes on from there.
-const pagesPerSync = 5
-
 // refresh syncs the session's device, and keeps what it hears of the account in the device's folder.
 func (s *session) refresh(o client.ReconnectOptions) (client.Reconnected, error) {
-	history := openHistory(s.flags.device)
 	o.Till = true
-	r, err := s.Refresh(s.ctx, s.device, history, o)
-	for n := 0; err == nil && n < pagesPerSync && r.MaxNews > 0 && r.Account != nil && !r.Synced.Rush && history.Lacks(); n++ {
-		s.progressed()
-		err = s.Fill(s.ctx, s.device, history)
-	}
+	r, err := member.Account{Device: s.device}.Sync(s.ctx, s.Client, o)
 	if err != nil && r.Account != nil {
 		slog.Warn("the device synced, but its history may not be up to date", "error", err)
 	}
@@ -37,7 +26,7 @@ func (s *session) refresh(o client.ReconnectOptions) (client.Reconnected, error)
 func (s *session) readAccount() (*protocol.AccountView, error) {
 	view, err := s.reader().Account(s.ctx, s.account)
 	if err == nil && s.device != nil {
-		_ = openHistory(s.flags.device).KeepAccount(view, s.device) // the next sync brings it too
+		_ = s.device.KeepAccount(view) // the next sync brings it too
 	}
 	return view, err
 }
@@ -55,9 +44,9 @@ func ago(t protocol.Time) string {
 }
 
 // explainGap adds to a refusal where the rest of the credit was last seen, and the ways to pay all the same.
-func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amount, fetched bool) error {
+func explainGap(refusal error, d *device.Device, amount protocol.Amount, fetched bool) error {
 	status, err := d.Status()
-	heard, _ := openHistory(dir).Heard() // the refusal stands without it
+	heard, _ := d.LastHeard() // the refusal stands without it
 	view := heard.Account
 	gap := client.GapOf(status, view, amount, time.Now())
 	if err != nil || gap.Free == 0 && len(gap.Others) == 0 && gap.TiedUp == 0 {
@@ -108,6 +97,8 @@ func waysToPay(gap client.Gap, fetched bool) string {
 	case len(ways) > 0:
 	case elsewhere+gap.Free >= gap.Missing:
 		return "where there is signal, `surrender` on the others and use --fetch"
+	case elsewhere+gap.Free+gap.TiedUp >= gap.Missing:
+		return "it needs credit that is tied up, and `tallyline balance` says how that comes back"
 	default:
 		return "even together that was too little"
 	}

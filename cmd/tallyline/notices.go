@@ -31,6 +31,7 @@ var whyGivenBack = map[protocol.Code]string{
 	"credit":              "it carries only a part of the account's credit; `sync --want` sets how much, as far as that credit goes",
 	protocol.NewerVersion: "a newer Tallyline can say why",
 	protocol.Held:         "its grant had expired, and an advance or a lowered limit or cap came first",
+	protocol.Closed:       "the stewards have closed the account",
 	protocol.Barred:       "its grant had expired, and it is barred",
 }
 
@@ -46,7 +47,7 @@ func (n notices) print(w io.Writer) {
 		case device.DeviceStopped:
 			fmt.Fprintf(w, "Stopped: %v.\n", device.Stop(n.Why))
 		case device.ListUnreadable:
-			fmt.Fprintln(w, "Warning: some of the folder `shelf` is missing, out of date or cannot be read. More may be owed on an old bill that was paid in parts than is shown. Check that folder, its owner and the disk.")
+			fmt.Fprintln(w, "Warning: this device's file `sales.db` was missing, out of date or damaged, so receipts and bills may be missing. Check the disk. A sync fetches the statement again.")
 		}
 	}
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,45 +20,44 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
-// tillWithAShelf makes a folder whose shelf has an old part of a bill, and returns a receipt for part of a new one.
-func tillWithAShelf(t *testing.T) (dir, receipt string) {
+// tillWithATable makes a folder whose table has an old part of a bill.
+func tillWithATable(t *testing.T) (dir string, payHalf func(request string) string) {
 	c, dir := ledgertest.New(t), t.TempDir()
 	nodes := client.New(c.Roster(), clienttest.Nodes{Committee: c}, client.Options{})
-	open := func(storage device.Storage) *device.Device {
+	open := func(storage device.Home) *device.Device {
 		id := device.Identity{Key: ledgertest.NewKey()}
 		id.Account, id.Device = c.Open(100_00, id.Key)
-		return fixture.Must(device.Create(storage, device.Config{Roster: c.Roster(), Now: c.Now, Light: true}, id))
+		return fixture.Must(device.Create(storage, device.Config{Roster: c.Roster(), Now: c.Now, Light: true, Window: 10}, id))
 	}
 	till, payer := open(folder.Open(dir)), open(new(device.Memory))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, charterName), fixture.Must(json.Marshal(c.Roster().Charter)), 0o600))
-	payHalf := func() string {
+	payHalf = func(request string) string {
 		for _, d := range []*device.Device{till, payer, till} {
 			fixture.Must(nodes.Sync(t.Context(), d, 10_00))
 		}
-		bill := fixture.Must(device.ParseInvoice(c.Roster().Ledger, fixture.Must(till.Invoice(10_00))))
+		bill := fixture.Must(device.ParseInvoice(c.Roster().Ledger, request))
 		bill.Amount /= 2
 		return fixture.Must(payer.Pay(bill)).Receipt
 	}
-	fixture.Must(till.Receive(payHalf()))
+	fixture.Must(till.Receive(payHalf(fixture.Must(till.Invoice(10_00)))))
 	require.Len(t, fixture.Must(nodes.Settle(t.Context(), till, true)).Paid, 1)
 	c.Pass(2 * ledgertest.Lifetime)
-	receipt = payHalf()
-	require.FileExists(t, filepath.Join(dir, "shelf", "bills", "log"))
-	return dir, receipt
+	require.FileExists(t, filepath.Join(dir, folder.TableName))
+	return dir, payHalf
 }
 
-func TestTheCommandsGoOnAndWarnWhateverHasBecomeOfTheShelf(t *testing.T) {
-	for name, lose := range map[string]func(shelf string) error{
+func TestTheCommandsGoOnAndWarnWhateverHasBecomeOfTheTable(t *testing.T) {
+	for name, lose := range map[string]func(table string) error{
 		"whole":     nil,
 		"gone":      os.RemoveAll,
-		"emptied":   func(shelf string) error { return os.Truncate(filepath.Join(shelf, "bills", "log"), 0) },
-		"cut short": func(shelf string) error { return os.Truncate(filepath.Join(shelf, "bills", "log"), 20) },
-		"no folder": func(shelf string) error { return errors.Join(os.RemoveAll(shelf), os.WriteFile(shelf, nil, 0o600)) },
+		"emptied":   func(table string) error { return os.Truncate(table, 0) },
+		"cut short": func(table string) error { return os.Truncate(table, 20) },
+		"rubbish":   func(table string) error { return os.WriteFile(table, bytes.Repeat([]byte("rubbish"), 10_000), 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			dir, receipt := tillWithAShelf(t)
+			dir, payHalf := tillWithATable(t)
 			if lose != nil {
-				require.NoError(t, lose(filepath.Join(dir, "shelf")))
+				require.NoError(t, lose(filepath.Join(dir, folder.TableName)))
 			}
 			run := func(cmd *cobra.Command, args ...string) string {
 				var out bytes.Buffer
@@ -70,13 +68,14 @@ func TestTheCommandsGoOnAndWarnWhateverHasBecomeOfTheShelf(t *testing.T) {
 				require.NoError(t, cmd.Execute())
 				return out.String()
 			}
+			receipt := payHalf(strings.Fields(run(requestCommand(), "10.00"))[0])
 			received := run(receiveCommand(), "--json", receipt)
 			require.Contains(t, received, `"due"`)
 			for _, text := range []string{received, run(paymentsCommand(), "--json")} {
 				require.Equal(t, lose != nil, strings.Contains(text, `"unreadable"`), text)
 			}
 			text := run(paymentsCommand())
-			require.Equal(t, lose != nil, strings.Contains(text, "Warning: some of the folder `shelf`"), text)
+			require.Equal(t, lose != nil, strings.Contains(text, "Warning: this device's file `sales.db`"), text)
 		})
 	}
 }
@@ -93,7 +92,7 @@ func (o *breakingOutput) Write(b []byte) (int, error) {
 }
 
 func TestNoticesPrintsOneObjectThoughItCannotForgetThem(t *testing.T) {
-	dir, _ := tillWithAShelf(t)
+	dir, _ := tillWithATable(t)
 	out := &breakingOutput{log: filepath.Join(dir, "log")}
 	require.Equal(t, cli.ExitFailed, cli.Execute(t.Context(), noticesCommand(), []string{"--device", dir, "--json"}, out, new(bytes.Buffer)))
 	require.True(t, json.Valid(out.printed.Bytes()), out.printed.String())

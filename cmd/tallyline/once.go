@@ -16,18 +16,19 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// once runs a command whose effect the device saves under a ticket, and prints its answer. Until that is printed,
-// the same command finds the ticket open, and must give the same answer. what is all that makes a command the same.
-func once(cmd *cobra.Command, d *device.Device, what []any, run func(device.Ticket) (cli.Result, error)) (cli.Result, error) {
-	ticket := device.Ticket(protocol.HashOf(fmt.Appendf(nil, "%s %#v", cmd.Name(), what)))
-	unlock, err := takeTurn(filepath.Join(folderOf(cmd), fmt.Sprintf("running-%x", ticket[:8])))
+// once runs a command under a name, and prints its answer. Until that is printed and told is called,
+// the same command has the same name, and must give the same answer. what is all that makes a command the same.
+func once(cmd *cobra.Command, what []any, run func(device.Name) (cli.Result, error), told func(device.Name) error) (cli.Result, error) {
+	name := device.Name{Text: fmt.Sprintf("%s %#v", cmd.Name(), what), Brief: true}
+	hash := protocol.HashOf([]byte(name.Text))
+	unlock, err := takeTurn(filepath.Join(folderOf(cmd), fmt.Sprintf("running-%x", hash[:8])))
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	result, err := run(ticket)
+	result, err := run(name)
 	if errors.As(err, new(verdict)) {
-		_ = d.Told(ticket) // or else the same command says so again
+		_ = told(name) // or else the same command says so again
 	}
 	if err != nil {
 		return nil, err
@@ -35,9 +36,9 @@ func once(cmd *cobra.Command, d *device.Device, what []any, run func(device.Tick
 	if err := cli.Print(cmd, result); err != nil {
 		return nil, fmt.Errorf("it is saved, but the answer could not be printed; run the same command again to see it, which does nothing twice: %w", err)
 	}
-	if err := d.Told(ticket); protocol.CodeOf(err) == folder.MaybeSaved {
+	if err := told(name); protocol.CodeOf(err) == folder.MaybeSaved {
 		// A failure invites the same command, which would now be a new one if the write did count. A second try settles that, if the disk has recovered.
-		if d.Told(ticket) != nil {
+		if told(name) != nil {
 			fmt.Fprintln(cmd.ErrOrStderr(), "This is done, so do not repeat it. But the disk failed afterwards, and the next equal command may only give this answer again, marked as repeated.")
 		}
 	} else if err != nil {

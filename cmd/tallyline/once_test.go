@@ -18,15 +18,16 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A failingDisk fails one write, or all from then on.
 type failingDisk struct {
-	device.Storage
+	device.Home
 	failAt int // counts down
 	failure
-	reopen device.Storage // After a failure a real handle reads all afresh.
+	reopen device.Home // After a failure a real handle reads all afresh.
 	dir    string
 }
 
@@ -40,8 +41,8 @@ func (d *failingDisk) Lock() ([][]byte, bool, error) {
 	if d.lasting && d.failAt <= 0 {
 		return nil, false, errors.New("input/output error")
 	}
-	d.Storage, d.reopen = cmp.Or(d.reopen, d.Storage), nil
-	return d.Storage.Lock()
+	d.Home, d.reopen = cmp.Or(d.reopen, d.Home), nil
+	return d.Home.Lock()
 }
 
 func (d *failingDisk) write(do func([]byte) error, record []byte) error {
@@ -58,8 +59,8 @@ func (d *failingDisk) write(do func([]byte) error, record []byte) error {
 	return err
 }
 
-func (d *failingDisk) Append(record []byte) error  { return d.write(d.Storage.Append, record) }
-func (d *failingDisk) Replace(record []byte) error { return d.write(d.Storage.Replace, record) }
+func (d *failingDisk) Append(record []byte) error  { return d.write(d.Home.Append, record) }
+func (d *failingDisk) Replace(record []byte) error { return d.write(d.Home.Replace, record) }
 
 func TestAPaymentThatIsRepeatedUntilItSucceedsIsMadeOnceWhicheverWriteFails(t *testing.T) {
 	for _, how := range []failure{{}, {lasting: true}, {unsure: true}, {unsure: true, counts: true}, {true, true, true}} {
@@ -74,12 +75,12 @@ func TestAPaymentThatIsRepeatedUntilItSucceedsIsMadeOnceWhicheverWriteFails(t *t
 			var disk *failingDisk
 			var stdout, stderr strings.Builder
 			pay := func(failAt int) int {
-				disk = &failingDisk{Storage: folder.Open(dir), dir: dir, failAt: math.MaxInt, failure: how}
+				disk = &failingDisk{Home: folder.Open(dir), dir: dir, failAt: math.MaxInt, failure: how}
 				d := fixture.Must(device.Open(disk, config))
 				disk.failAt = failAt
 				cmd := &cobra.Command{Use: "pay", RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
 					p := &payer{cmd: cmd, show: new(qrOptions)}
-					return p.pay(d, nil, nil, func() (device.Bill, error) { return device.Bill{To: shop, Amount: 1_00}, nil })
+					return p.pay(d, nil, nil, func() (member.Draft, error) { return member.Draft{Bill: device.Bill{To: shop, Amount: 1_00}}, nil })
 				})}
 				cmd.Flags().String("device", dir, "")
 				stdout.Reset()

@@ -17,24 +17,31 @@ import (
 
 func openCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "open --charter FILE --key FILE --name NAME --limit AMOUNT --recovery FILE",
+		Use:   "open --charter FILE --key FILE --name NAME --limit AMOUNT --recovery FILE [--number NUMBER]",
 		Short: "Open an account, and write its recovery key (stewards)",
 		Long: `Open an account, and write its recovery key.
 
 The recovery key adds the member's devices, and reports them lost. It is
 sixteen words, to be copied to paper: give it to the member, and keep no copy.
 
-If this is cut off, run it again: the account is opened once.`,
+If this is cut off, run it again: the account is opened once.
+
+If an accepted loss took the member's account, --number opens it again under its old
+number, with the payments that have been held there. Read the number off their wallet.`,
 		Args: cobra.NoArgs,
 	}
 	var opening protocol.Opening
 	cmd.Flags().StringVar(&opening.Name, "name", "", "the member's `NAME`")
 	cmd.Flags().Var((*cli.Amount)(&opening.Limit), "limit", "how far the balance may go below zero")
 	path := cmd.Flags().String("recovery", "", "the new `FILE` to write the recovery key to")
+	number := cmd.Flags().String("number", "", "the account `NUMBER` that the member had before an accepted loss")
 	cli.Require(cmd, "name", "limit", "recovery")
 	return online(draftable(cmd), byStewards|byClerk, func(s *session, _ []string) (cli.Result, error) {
 		if opening.Name == "" {
 			return nil, cli.Usagef("the account needs a name")
+		}
+		if *number != "" {
+			return s.reopen(*number, opening, *path)
 		}
 		result, err := s.orderNewKey(*path, func(key protocol.PublicKey) protocol.Action {
 			opening.Recovery = key
@@ -45,6 +52,19 @@ If this is cut off, run it again: the account is opened once.`,
 		}
 		return result, err
 	})
+}
+
+func (s *session) reopen(number string, opening protocol.Opening, path string) (_ cli.Result, err error) {
+	if s.account, err = protocol.ParseAccount(number); err != nil {
+		return nil, err
+	}
+	result, err := s.orderNewKey(path, func(key protocol.PublicKey) protocol.Action {
+		return protocol.Action{Kind: protocol.ReopenAccount, Account: s.account, Name: opening.Name, Amount: opening.Limit, Key: key}
+	})
+	if protocol.CodeOf(err) == protocol.UnknownAccount {
+		err = cli.Errorf(protocol.UnknownAccount, "%s is not a number that an accepted loss has left vacant; check it, or leave out --number", s.account)
+	}
+	return result, err
 }
 
 func replaceRecoveryCommand() *cobra.Command {

@@ -32,15 +32,46 @@ func draftable(cmd *cobra.Command) *cobra.Command {
 // It keeps no record of an order that gets no answer. The ledger voids that one once a later order has decided the
 // same thing, and does what has a name only once. So the same command can be run again, with any keys and anywhere.
 func (s *session) order(action protocol.Action) (cli.Result, error) {
+	if action.Kind == protocol.ReportLost && s.device != nil && action.Device == s.device.Identity().Device {
+		if err := s.device.Resign(); err != nil {
+			return nil, err
+		}
+	}
 	if s.flags.draft == "" && !s.flags.propose {
 		result, err := s.give(action)
-		return s.doneWith(action, result), err
+		if err != nil {
+			return nil, err
+		}
+		return s.doneWith(action, result), nil
 	}
 	orders, err := s.draft(action)
 	if err != nil {
 		return nil, err
 	}
+	for _, warning := range s.warnings(orders.Warnings) {
+		fmt.Fprintln(os.Stderr, "WARNING:", warning)
+	}
 	return s.passOn(orders)
+}
+
+// warnings asks the committee where an order does less than it says, if there is a key and a network to ask with.
+// The order does not depend on the answer, so it waits only briefly.
+func (s *session) warnings(ask func(context.Context, client.Reader, *protocol.Roster) ([]protocol.Sentence, error)) (texts []string) {
+	if len(s.keys) == 0 || s.Newest().Height == 0 {
+		return nil
+	}
+	s.progressed()
+	defer s.progressed()
+	ctx, cancel := context.WithTimeout(s.ctx, min(s.orderPatience(), steward.TimePatience))
+	defer cancel()
+	sentences, err := ask(ctx, s.reader(), s.Roster())
+	if err != nil {
+		return []string{fmt.Sprintf("The committee did not say how this order stands with the ledger: %v.", err)}
+	}
+	for _, sentence := range sentences {
+		texts = append(texts, sentence.String())
+	}
+	return texts
 }
 
 // give has the committee carry out an action, on the signatures of the session's keys.
@@ -107,6 +138,9 @@ func (s *session) draft(actions ...protocol.Action) (orders steward.Orders, err 
 	now, err := s.now(s.orderPatience())
 	if err != nil {
 		return nil, err
+	} else if s.Newest().Height == 0 && slices.ContainsFunc(actions, protocol.Action.HasNumber) {
+		return nil, cli.Errorf(protocol.Unavailable, "the committee did not answer, and only it knows whose a number is; "+
+			"draft this where there is a network, which needs no key, and then sign the file here")
 	} else if s.Newest().Height == 0 {
 		fmt.Fprintln(os.Stderr, "The committee did not answer, so the order is dated by this machine's clock. It will be refused as superseded "+
 			"if the same thing has been decided since the last handover that this machine knows of. If you can, draft it where there is a network.")
@@ -136,7 +170,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 		}
 		if p := in.Own(protocol.PublicKeyOf(key), orders); p != nil {
 			if summary, err := s.propose(p.Orders); protocol.CodeOf(err) != protocol.Superseded {
-				summary.Repeated = true
+				summary.Repeated = true // as a proposal; it may have been paid only now
 				return summary, err
 			}
 			break
@@ -154,7 +188,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 // named is order for an action that moves money, and so happens once under its reference.
 func (s *session) named(action protocol.Action) (cli.Result, error) {
 	patience := s.orderPatience()
-	if strings.TrimSpace(action.Ref) == "" && action.AtOnce { // The month names it, so wait as long as for a read.
+	if strings.TrimSpace(action.Ref) == "" && action.Kind == protocol.ChargeDues { // The month names it, so wait as long as for a read.
 		patience = max(patience, steward.TimePatience)
 	}
 	now, err := s.now(patience)
@@ -211,12 +245,28 @@ type done struct {
 	Account protocol.AccountID  `json:"account,omitzero"`
 	Device  protocol.DeviceID   `json:"device,omitzero"`
 	// Repeated says that it had been done before, and was not done a second time.
-	Repeated bool `json:"repeated,omitzero"`
+	Repeated bool     `json:"repeated,omitzero"`
+	Warnings []string `json:"warnings,omitempty"` // see steward.LeftOpen
 	text     string
 }
 
+// notPaidAgain is true both of a second order under one reference, and of a second try at the first.
+const notPaidAgain = "Not paid again"
+
+func pays(action protocol.Action) bool {
+	return action.Kind == protocol.PayOut || action.Kind.MakesGood() || action.Kind == protocol.WriteOff
+}
+
 func (s *session) doneWith(action protocol.Action, result protocol.Result) done {
-	d := done{action.Kind, action.Account, action.Device, result.Code == protocol.Repeated, "Done: " + s.Roster().Describe(action).String() + "."}
+	d := done{action.Kind, action.Account, action.Device, result.Code == protocol.Repeated, nil, ""}
+	outcome := "Done"
+	if d.Repeated && pays(action) {
+		outcome = notPaidAgain
+	}
+	d.text = fmt.Sprintf("%s: %s.", outcome, s.Roster().Describe(action))
+	d.Warnings = s.warnings(func(ctx context.Context, reader client.Reader, roster *protocol.Roster) ([]protocol.Sentence, error) {
+		return steward.LeftOpen(ctx, reader, roster, action)
+	})
 	switch action.Kind {
 	case protocol.OpenAccounts:
 		d.Account = result.Account
@@ -228,24 +278,15 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 		d.Device = result.Device
 		d.text = fmt.Sprintf("Added device %d. On it, run `tallyline device join --account %s`.", d.Device, d.Account)
 	case protocol.CapDevice:
-		if action.Amount < protocol.MaxAmount {
-			d.text += " Until the device syncs, it can still pay all that it carries."
+		if action.Amount < protocol.MaxAmount && len(s.keys) == 0 { // so it could not ask how much that is
+			d.text += " The cap is pending until the device syncs: it can still pay all that it carries."
 		}
 	}
 	return d
 }
 
-// duesRepeated does not give the order's rates, since a later order may have changed them.
-const duesRepeated = "That had been done before, so this order charged nothing and changed no rate. " +
-	"It may have voided an earlier order for the dues that was still waiting: if you want that one, give it again. `tallyline overview` shows the dues in force, " +
-	"and `levy set` without --now changes them."
-
 func (d done) Text(w io.Writer) {
-	if d.Repeated && d.Action == protocol.SetLevy {
-		fmt.Fprintln(w, duesRepeated, "A further charge needs a --ref of its own.")
-		return
-	}
-	fmt.Fprintln(w, d.text)
+	fmt.Fprintln(w, strings.Join(append([]string{d.text}, d.Warnings...), "\n"))
 	if d.Repeated {
 		fmt.Fprintln(w, "That had been done before, and was not done a second time. A further payment or charge needs a --ref of its own, and a further secret --again.")
 	}
@@ -318,6 +359,9 @@ An order that opens accounts needs --key too, to check their names, or else --na
 		file, err := readOrderFile(args[0], s.Roster())
 		if err != nil {
 			return nil, err
+		}
+		if file.orders[0].Action.Kind == protocol.Recover {
+			return submitRecovery(s, file.orders[0])
 		}
 		briefly, cancel := context.WithTimeout(s.ctx, steward.TimePatience)
 		if _, err := s.RecentWithin(briefly, s.orderPatience()); err == nil { // The stewards may have changed.

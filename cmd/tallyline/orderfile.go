@@ -66,8 +66,7 @@ func (f *orderFile) summary() orderSummary {
 		if f.roster.Outlived(order) {
 			s.stale, s.Warning = true, steward.StaleOrder(f.roster, order).Error()
 		} else if f.roster.BegunBy(order) {
-			s.stale, s.Warning = true, fmt.Sprintf("this order has been carried out, and began epoch %d. It is now only for a node that missed that recovery. "+
-				"Data that was lost or put back since needs a new order, never this one", f.roster.Epoch())
+			s.stale, s.Warning = true, fmt.Sprintf("this order has been carried out, and began epoch %d. It can do nothing more", f.roster.Epoch())
 		}
 	}
 	s.lost = f.orders.Lost(f.roster)
@@ -105,7 +104,7 @@ func printNumbersAsOf(w io.Writer, orders steward.Orders) {
 func (s orderSummary) Text(w io.Writer) {
 	until, next := when(s.Expires.Std()), "`tallyline order submit`"
 	if s.orders[0].Action.Kind == protocol.Recover {
-		until, next = "this epoch ends", "each operator's `tallyline-node recover`"
+		until = "this epoch ends or its nodes are restarted"
 	}
 	fmt.Fprintf(w, "Until %s, the order in %s can:\n", until, s.File)
 	for i, order := range s.orders {

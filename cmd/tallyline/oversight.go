@@ -18,7 +18,7 @@ type overview protocol.Overview
 func overviewCommand() *cobra.Command {
 	return online(&cobra.Command{
 		Use:   "overview --charter FILE --key FILE",
-		Short: "Show the whole ledger's totals: balances, holds, advances and the reserve",
+		Short: "Show the whole ledger's totals: balances, holds, advances and the cooperative's account",
 		Args:  cobra.NoArgs,
 	}, byStewards, func(s *session, _ []string) (cli.Result, error) {
 		totals, err := s.reader().Overview(s.ctx)
@@ -38,13 +38,18 @@ func (o overview) Text(w io.Writer) {
 		}
 		line("Sum of all balances", o.Sum, "")
 		line("Balances above zero", o.Credit, "")
-		line("Credit limits", o.Limits, "")
+		limit := func(name string, inForce, beyond protocol.Amount) {
+			if line(name, inForce-beyond, ""); beyond > 0 {
+				line("  still out above that", beyond, "")
+			}
+		}
+		limit("Credit limits", o.Limits, o.BeyondLimits)
 		line("On devices", o.Escrow, "")
 		line("  of which held", o.Held, "in "+counted(o.Holds, "hold"))
-		line("Reserve's limit", o.ReserveLimit, "")
+		limit("Lending limit", o.ReserveLimit, o.ReserveBeyondLimit)
 		line("  advanced", o.Advanced, "")
 		line("  free", o.ReserveFree, "")
-		line("Cooperative's funds", o.Funds, "")
+		line("Available to pay out", o.Funds, "")
 		line("Dues owed", o.DuesOwed, "members pay "+o.Levy.Describe().String())
 	})
 }
@@ -100,7 +105,7 @@ func (l accountList) Text(w io.Writer) {
 	table(w, func(row row) {
 		row("ACCOUNT", "NAME", "   BALANCE", "     LIMIT", "      HELD", "  ADVANCED", "LAST USED", "DEVICES")
 		for _, a := range l.Accounts {
-			row(a.Account, a.Name, money(a.Balance), money(a.Limit), money(a.Held), money(a.Advanced), dayOf(a.LastUsed()), deviceNames(a), marksOf(a))
+			row(a.Account, a.Name, money(a.Balance), money(a.SetLimit), money(a.Held), money(a.Advanced), dayOf(a.LastUsed()), deviceNames(a), marksOf(a))
 		}
 	})
 	if l.Next != protocol.Reserve {
@@ -128,7 +133,9 @@ func dayOf(t protocol.Time) string {
 
 func marksOf(a protocol.AccountView) string {
 	var labels []string
-	if a.Closed {
+	if a.Vacant {
+		labels = append(labels, "vacant")
+	} else if a.Closed {
 		labels = append(labels, "closed")
 	} else if a.Suspended {
 		labels = append(labels, "suspended")
@@ -136,9 +143,15 @@ func marksOf(a protocol.AccountView) string {
 	if a.Paused {
 		labels = append(labels, "paused")
 	}
+	if a.BeyondLimit() > 0 {
+		labels = append(labels, fmt.Sprintf("%s more is still out", a.BeyondLimit()))
+	}
 	for _, d := range a.Devices {
 		if d.Barred != protocol.OK {
 			labels = append(labels, fmt.Sprintf("device %d barred", d.Device))
+		}
+		if d.CapPending() {
+			labels = append(labels, fmt.Sprintf("device %d's cap is pending, and it can still pay %s", d.Device, d.Escrow))
 		}
 		if d.Heavy {
 			labels = append(labels, fmt.Sprintf("device %d is filling the archive", d.Device))

@@ -3,18 +3,20 @@ package main
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -49,16 +51,16 @@ each receipt, and pay the next part from the new request that the payee then giv
 		if err != nil {
 			return nil, err
 		}
-		payer.payee = request.Name
+		payer.payee = request.Payee
 		what := []any{request.To, request.Amount, request.Ref, request.Note, request.Till, *ref}
-		return payer.pay(d, what, args[1:], func() (bill device.Bill, err error) {
-			bill = request.Bill
+		return payer.pay(d, what, args[1:], func() (bill member.Draft, err error) {
+			bill = request
 			if bill.Amount, err = amountToPay(request, args, *part); err != nil {
 				return bill, err
 			}
 			if !bill.Single {
-				bill.Ref = client.WithTill(cmp.Or(*ref, request.Note), request.Till)
-				if kept, _ := client.SplitTill(bill.Ref); request.Till != 0 && *ref != "" && kept != strings.TrimSpace(*ref) {
+				bill.Ref = member.WithTill(cmp.Or(*ref, request.Note), request.Till)
+				if kept, _ := sales.SplitTill(bill.Ref); request.Till != 0 && *ref != "" && kept != strings.TrimSpace(*ref) {
 					return bill, cli.Usagef("only %q of --ref fits beside the number of the request's till; shorten it", kept)
 				}
 			} else if *ref != "" {
@@ -70,21 +72,21 @@ each receipt, and pay the next part from the new request that the payee then giv
 }
 
 // readRequest reads whom to pay: a request, an image of one, or an account's number.
-func readRequest(d *device.Device, payee string) (r client.Request, err error) {
+func readRequest(d *device.Device, payee string) (r member.Draft, err error) {
 	if isImageName(payee) && !strings.Contains(strings.ToLower(payee), "payto://") { // a request's note may end like a file's name
 		if payee, err = scan(payee); err != nil {
 			return r, err
 		}
 	}
 	if strings.Contains(payee, ":") {
-		return client.ReadRequest(d, payee)
+		return member.Account{Device: d}.Read(payee)
 	}
 	r.To, err = protocol.ParseAccount(payee)
 	return r, err
 }
 
 // amountToPay returns the amount that was typed after the request, or else the request's own if that is known to be due.
-func amountToPay(r client.Request, args []string, part bool) (protocol.Amount, error) {
+func amountToPay(r member.Draft, args []string, part bool) (protocol.Amount, error) {
 	switch {
 	case len(args) == 2:
 		amount, err := protocol.ParseAmount(args[1])
@@ -103,14 +105,8 @@ func amountToPay(r client.Request, args []string, part bool) (protocol.Amount, e
 }
 
 type paid struct {
-	Seq       uint64             `json:"seq"`
-	To        protocol.AccountID `json:"to"`
-	Name      string             `json:"name,omitzero"`
-	Amount    protocol.Amount    `json:"amount"`
-	Remaining protocol.Amount    `json:"remaining"`
-	Receipt   string             `json:"receipt"`
-	Owed      protocol.Amount    `json:"owed,omitzero"`     // of a bill that is paid in parts
-	Repeated  *time.Time         `json:"repeated,omitzero"` // when an earlier command made this payment, if one did
+	device.Paid
+	Name string `json:"name,omitzero"`
 	notices
 	shown
 }
@@ -120,6 +116,7 @@ type payer struct {
 	cmd     *cobra.Command
 	show    *qrOptions
 	payee   string // the name that the request proves, if any
+	id      string
 	fetch   bool
 	timeout cli.Duration
 }
@@ -129,12 +126,18 @@ func payFlags(cmd *cobra.Command) *payer {
 	// --fetch pays beyond the grant: for devices that have signal and fetch, refusals in long-outage fell from 3.0-3.2% to 0
 	// (journal/grant-sizing.md). It is off so that paying never waits for the network. Turn it on where there is signal.
 	cmd.Flags().BoolVar(&p.fetch, "fetch", false, "if it does not fit, get the rest from the committee")
+	cmd.Flags().Func("id", "pay only once under this `NAME`, however often the command is run", func(name string) error {
+		if p.id = name; name == "" {
+			return errors.New("a name must not be empty")
+		}
+		return nil
+	})
 	cmd.Flags().Var(&p.timeout, "timeout", "how long --fetch waits for each answer of the committee")
 	return p
 }
 
 // pay pays the bill that draft makes, unless the same command has paid and not said so. amount is empty, or what was typed.
-func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() (device.Bill, error)) (cli.Result, error) {
+func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() (member.Draft, error)) (cli.Result, error) {
 	for _, typed := range amount {
 		parsed, err := protocol.ParseAmount(typed)
 		if err != nil {
@@ -142,36 +145,26 @@ func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() 
 		}
 		what = append(what, parsed)
 	}
-	return once(p.cmd, d, what, func(ticket device.Ticket) (cli.Result, error) {
-		if earlier, err := d.Untold(ticket); err != nil {
+	answer := func(saved device.Paid, err error) (cli.Result, error) {
+		if err != nil {
 			return nil, err
-		} else if earlier != nil {
-			return p.repeat(d, earlier)
+		} else if saved.Receipt == "" { // it is confirmed, and was made long ago
+			return paid{Paid: saved, Name: p.payee, notices: noticesOf(d)}, nil
 		}
-		bill, err := draft()
-		if bill.Ticket = ticket; err != nil {
-			return nil, err
-		}
-		saved, fetched, err := p.save(d, bill)
-		if client.DoesNotFit(err) {
-			return nil, explainGap(err, d, folderOf(p.cmd), bill.Amount, fetched)
-		} else if err != nil {
-			return nil, err
-		}
-		return paid{saved.Seq, bill.To, p.payee, bill.Amount, saved.Remaining, saved.Receipt, saved.Owed, nil, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
-	})
-}
-
-func (p *payer) repeat(d *device.Device, a *device.Answer) (cli.Result, error) {
-	status, err := d.Status()
-	if err := cmp.Or(err, problemOf(d, a.Seq)); err != nil {
-		return nil, err
+		return paid{saved, p.payee, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
 	}
-	if _, err := d.Receipt(a.Seq); protocol.CodeOf(err) == device.RestoredCopy {
-		return nil, verdict{protocol.Errorf(device.RestoredCopy, "this was saved as entry %d, but the device is a copy, and cannot tell whether it will arrive; "+
-			"do not pay again until a sync has shown that in `tallyline payments`", a.Seq)}
+	if p.id != "" {
+		return answer(p.save(d, device.Name{Text: p.id}, draft))
 	}
-	return paid{a.Seq, a.To, p.payee, a.Amount, status.Remaining, a.Receipt, a.Owed, new(time.Unix(a.Time, 0).UTC()), noticesOf(d), p.show.tryDraw(a.Receipt)}, nil
+	return once(p.cmd, what, func(name device.Name) (cli.Result, error) {
+		saved, found, err := d.PaidAs(name)
+		if found && err != nil {
+			err = verdict{err}
+		} else if !found && err == nil {
+			saved, err = p.save(d, name, draft)
+		}
+		return answer(saved, err)
+	}, d.Release)
 }
 
 // problemOf says why one of the device's payments will not reach its payee, if it knows that.
@@ -183,16 +176,29 @@ func problemOf(d *device.Device, seq uint64) error {
 	return nil
 }
 
-func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, fetched bool, err error) {
-	if !p.fetch {
-		saved, err = d.Pay(bill)
-		return saved, false, err
+func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Draft, error)) (device.Paid, error) {
+	bill, err := draft()
+	if err != nil {
+		return device.Paid{}, err
 	}
+	var saved member.Paid
+	if p.fetch {
+		saved, err = p.fetchAndSave(d, name, bill)
+	} else {
+		saved, err = member.Account{Device: d}.Pay(p.cmd.Context(), nil, name, bill)
+	}
+	if client.DoesNotFit(err) {
+		err = explainGap(err, d, bill.Amount, saved.Fetched)
+	}
+	return saved.Paid, err
+}
+
+func (p *payer) fetchAndSave(d *device.Device, name device.Name, bill member.Draft) (saved member.Paid, err error) {
 	bill.Wanted = p.cmd.Context() // the session's own context is cancelled by its timeout too
 	id := d.Identity()
 	s := &session{flags: &accessFlags{device: folderOf(p.cmd), timeout: p.timeout}, device: d, keys: []ed25519.PrivateKey{id.Key}, account: id.Account}
 	_, err = s.talk(p.cmd.Context(), d.Roster(), func() (_ cli.Result, err error) {
-		if saved, fetched, err = s.Pay(s.ctx, d, bill); !fetched {
+		if saved, err = (member.Account{Device: d}).Pay(s.ctx, s.Client, name, bill); !saved.Fetched {
 			return nil, err
 		} else if err != nil {
 			_, _ = s.readAccount() // to say where the credit is
@@ -204,13 +210,13 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, fet
 		}
 		return nil, problemOf(d, saved.Seq)
 	})
-	return saved, fetched, err
+	return saved, err
 }
 
 func (p paid) Text(w io.Writer) {
 	fmt.Fprintf(w, "Paid %s to %s, as entry %d. This device can pay %s more.\n", p.Amount, named(p.Name, p.To), p.Seq, p.Remaining)
-	if p.Repeated != nil {
-		fmt.Fprintf(w, "The same command made this payment at %s, but may not have said so. Nothing more was paid now.\n", when(*p.Repeated))
+	if !p.Repeated.IsZero() {
+		fmt.Fprintf(w, "The same command made this payment at %s, but may not have said so. Nothing more was paid now.\n", when(p.Repeated))
 	}
 	fmt.Fprintln(w, "Do not pay again, even if the payee cannot check the receipt yet.")
 	if p.Owed > 0 {
@@ -238,16 +244,15 @@ answers none, or that device cannot pay, it is the account's oldest that can.`,
 		if err != nil {
 			return nil, err
 		}
-		return payer.pay(d, []any{original}, args[1:], func() (device.Bill, error) {
-			refunds, err := d.Refunds(original, device.WholeHistory)
-			bill, most := refunds.Rest, refunds.Rest.Amount
-			if err == nil && len(args) == 2 {
-				bill.Amount, err = protocol.ParseAmount(args[1])
+		return payer.pay(d, []any{original}, args[1:], func() (member.Draft, error) {
+			var amount protocol.Amount
+			if len(args) == 2 {
+				amount, _ = protocol.ParseAmount(args[1]) // pay has checked it
+				if err := (&protocol.Entry{Amount: amount}).Check(); err != nil {
+					return member.Draft{}, err
+				}
 			}
-			if err == nil && (most == 0 || bill.Amount > most) {
-				err = cli.Errorf(device.OverRefund, "%s of payment %s is left to refund; pay any more with `tallyline pay`", most, args[0])
-			}
-			return bill, err
+			return member.Account{Device: d}.DraftRefundAs(device.Name{Text: payer.id}, original, amount)
 		})
 	})
 }

@@ -15,18 +15,19 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 )
 
 // overtaken is a storage at which another process takes a turn, after the first write.
 type overtaken struct {
-	device.Storage
+	device.Home
 	wrote bool
 	other func()
 }
 
 func (s *overtaken) Append(record []byte) error {
 	s.wrote = true
-	return s.Storage.Append(record)
+	return s.Home.Append(record)
 }
 
 func (s *overtaken) Lock() ([][]byte, bool, error) {
@@ -34,7 +35,7 @@ func (s *overtaken) Lock() ([][]byte, bool, error) {
 		s.other = nil
 		other()
 	}
-	return s.Storage.Lock()
+	return s.Home.Lock()
 }
 
 // The command itself reaches no node, since these have no addresses.
@@ -49,7 +50,7 @@ func TestAPaymentWhoseFetchTimesOutIsMadeFromAnotherSyncUnlessItWasInterrupted(t
 		fixture.Must(online.Sync(t.Context(), syncing, 1_00))
 
 		ctx, interrupt := context.WithCancel(t.Context())
-		paying := fixture.Must(device.Open(&overtaken{Storage: folder.Open(dir), other: func() {
+		paying := fixture.Must(device.Open(&overtaken{Home: folder.Open(dir), other: func() {
 			if fixture.Must(online.Sync(t.Context(), syncing, 100_00)); interrupted {
 				interrupt()
 			}
@@ -58,7 +59,7 @@ func TestAPaymentWhoseFetchTimesOutIsMadeFromAnotherSyncUnlessItWasInterrupted(t
 		cmd.Flags().String("device", "", "")
 		cmd.SetContext(ctx)
 		p := &payer{cmd: cmd, fetch: true, timeout: cli.Duration(time.Millisecond)}
-		_, _, err := p.save(paying, device.Bill{To: shop, Amount: 50_00})
+		_, err := p.fetchAndSave(paying, device.Name{Text: "eggs"}, member.Draft{Bill: device.Bill{To: shop, Amount: 50_00}})
 		interrupt()
 		require.Equal(t, interrupted, err != nil, "%v", err)
 		require.Equal(t, interrupted, len(fixture.Must(paying.Payments())) == 0)

@@ -169,7 +169,7 @@ func scan(paths ...string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		frame, found := qr.Find(picture)
+		frame, found := qr.FindEitherWay(picture)
 		if !found {
 			return "", cli.Errorf("bad_image", "no QR code can be read in %s; take a sharper picture, or use the text", path)
 		}

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -47,12 +47,12 @@ device, print it again from the new one.`,
 				return nil, err
 			}
 		}
-		uri, err := client.Invoice(d, amount, *standing)
+		asked, err := member.Account{Device: d}.Request(member.Asking{Amount: amount, Standing: *standing})
 		if err != nil {
 			return nil, err
 		}
-		drawn, err := show.draw(uri)
-		return request{uri, drawn}, err
+		drawn, err := show.draw(asked.Text)
+		return request{asked.Text, drawn}, err
 	})
 }
 
@@ -83,32 +83,24 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		if err != nil {
 			return nil, err
 		}
-		return once(cmd, d, []any{receipt.Payment.ID(), receipt.Payment.Key}, func(ticket device.Ticket) (cli.Result, error) {
-			r, err := client.ReceiveUnder(ticket, d, openHistory(folderOf(cmd)), receipt, asked.Ref, asked.Amount)
-			if err != nil {
+		account := member.Account{Device: d}
+		var v member.Verdict
+		return once(cmd, []any{receipt.Payment.ID(), receipt.Payment.Key}, func(device.Name) (_ cli.Result, err error) {
+			if v, err = account.Receive(receipt, sales.Counter{Ref: asked.Ref, Amount: asked.Amount, AlwaysSum: true}); err != nil {
 				return nil, err
 			}
-			return judged(d, r, asked)
-		})
+			return judged(d, v)
+		}, func(device.Name) error { return account.Told(v.Ticket) })
 	})
 }
 
-// sellersChoice lists the doubts, besides none, with which a receipt is a true and new payment to this account.
-var sellersChoice = []protocol.Code{protocol.OK, device.NewAccount, device.PayerLost, device.NeedsPayer, device.MuchUnconfirmed, device.OutsideTerms}
-
 // judged words what a device has made of a receipt that it keeps.
-func judged(d *device.Device, r client.Received, asked device.Bill) (cli.Result, error) {
-	// With any other doubt the receipt may be forged, or taken before, or pay somebody else. It is kept, but a script must not take it for payment.
-	if !slices.Contains(sellersChoice, r.Why) && !(r.Why == device.WrongTill && r.OtherTill) {
-		return nil, verdict{r.Doubt()}
+func judged(d *device.Device, v member.Verdict) (cli.Result, error) {
+	// With these doubts the receipt may be forged, or taken before, or pay somebody else. It is kept, but a script must not take it for payment.
+	if v.Doubt == sales.Unchecked || v.Doubt == sales.MaybeOld && !(v.Why == device.WrongTill && v.OtherTill) {
+		return nil, verdict{v.Received.Doubt()}
 	}
-	if !asked.Single && !r.InParts() {
-		r.Bill = nil
-	}
-	if r = r.Showing(d); r.Why == device.NotAddedUp {
-		return nil, verdict{r.Doubt()}
-	}
-	return accepted{r.Received, r.Bill, r.Surplus(), r.Unasked, r.Own, noticesOf(d)}, nil
+	return accepted{v.Received, v.Bill, v.Surplus(), v.Unasked, v.Price, v.Own, noticesOf(d)}, nil
 }
 
 // maxPreamble is far more than `pay` prints before a receipt, and stops an endless input.
@@ -152,10 +144,11 @@ func readReceipt(d *device.Device, args []string) (*protocol.Receipt, error) {
 
 type accepted struct {
 	device.Received
-	Request *device.Collected `json:"request,omitzero"`
-	Surplus bool              `json:"surplus,omitzero"`
-	Unasked bool              `json:"unasked,omitzero"`
-	Own     bool              `json:"own,omitzero"`
+	Request *sales.Collected `json:"request,omitzero"`
+	Surplus bool             `json:"surplus,omitzero"`
+	Unasked bool             `json:"unasked,omitzero"`
+	Price   protocol.Amount  `json:"price,omitzero"`
+	Own     bool             `json:"own,omitzero"`
 	notices
 }
 
@@ -166,6 +159,8 @@ func (a accepted) heading() (heading, warning string) {
 		return "A refund, not a sale", "the payer has marked this as paying back something that you paid; it does not pay for anything new"
 	case a.Own:
 		return "Your own money, not a sale", "this receipt is from your own account, and brings in nothing"
+	case a.Price != 0:
+		return "Not what you asked for", fmt.Sprintf("this receipt pays %s of the %s that your standing request asks for", a.Amount, a.Price)
 	case a.Unasked:
 		return "Not what you asked for", "this receipt does not answer that request, and pays nothing towards it"
 	}

@@ -13,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 )
 
 func payerAndShop(t *testing.T) (payer, shop *device.Device) {
@@ -47,9 +48,9 @@ func TestSeveralReceiptsAreRefusedAndNoneIsPassedOverInSilence(t *testing.T) {
 
 func TestARequestWhoseNoteEndsLikeAnImagesNameCanBePaid(t *testing.T) {
 	payer, shop := payerAndShop(t)
-	uri := fixture.Must(client.Invoice(shop, 5_00, false))
+	uri := fixture.Must(shop.Invoice(5_00))
 	require.True(t, strings.Contains(uri, "?"))
 	for _, before := range []string{"", " "} {
-		require.EqualValues(t, 5_00, fixture.Must(readRequest(payer, before+uri+"&"+client.NoteOption+"=poster.png")).Amount)
+		require.EqualValues(t, 5_00, fixture.Must(readRequest(payer, before+uri+"&"+member.NoteOption+"=poster.png")).Amount)
 	}
 }

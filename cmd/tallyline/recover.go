@@ -1,9 +1,8 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"strings"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,64 +15,77 @@ import (
 
 func recoverCommitteeCommand() *cobra.Command {
 	cmd := draftable(&cobra.Command{
-		Use:   "recover --charter FILE --key FILE --draft FILE [--accept-loss [--without NAME]...] [--clocks-were-fast-by DURATION]",
+		Use:   "recover --charter FILE --key FILE --draft FILE [--without NAME]... [--accept-loss]",
 		Short: "Draft the order that brings back a committee that has stopped for good",
 		Long: `Draft the order that brings back a committee whose nodes have lost too much to go
-on. Once enough stewards have signed it, each operator gives it to their node with
-"tallyline-node recover". It reverses no confirmation.
+on. First each operator runs "tallyline-node freeze". This waits until all the nodes
+can go on from the same block, and names that block in the order. Once enough
+stewards have signed it, "tallyline order submit" starts the committee afresh.
 
-That takes 2f+1 intact archives: five of seven. With fewer it is refused, and the
-only way on is --accept-loss, which keeps whatever any archive still holds. Payments
-that were confirmed and that no archive holds are then lost; read the runbook first.`,
+That reverses no confirmation, and takes 2f+1 intact archives: five of seven. With
+fewer it is refused, and the only way on is --accept-loss. Payments that were
+confirmed and that no archive holds are then lost; read the runbook first.`,
 		Example: `  tallyline committee recover --charter charter.json --key ada.key --draft recover.json`,
 		Args:    cobra.NoArgs,
 	})
-	// --accept-loss recovers with fewer than 2f+1 intact archives, and --without leaves a node's archive out. They
+	// --accept-loss recovers with fewer than 2f+1 intact archives, and --without leaves a node and its archive out. They
 	// are off since confirmed payments may be lost. Turn them on only when no more archives can be had. Their gain,
-	// a committee that runs again, was not measured as a figure; journal/recovery.md has the trials.
-	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go on although confirmations may be lost")
-	without := cmd.Flags().StringArray("without", nil, "with --accept-loss: the `NAME` of a node that will not take part")
-	// --clocks-were-fast-by keeps blocks that fast clocks dated. It is off since a liar could move the ledger's time that far. Set it
-	// only if the recovery stalls on such blocks, and to no more than the error. Its gain was not measured (journal/recovery.md).
-	lead := new(time.Duration)
-	cmd.Flags().Var((*cli.Duration)(lead), "clocks-were-fast-by", "keep blocks that are dated up to `DURATION` ahead, such as 2h")
+	// a committee that runs again, was not measured as a figure; journal/restart.md has the trials.
+	var terms steward.Terms
+	cmd.Flags().BoolVar(&terms.AcceptLoss, "accept-loss", false, "go on although confirmations may be lost")
+	cmd.Flags().StringArrayVar(&terms.Without, "without", nil, "the `NAME` of a node that will not take part")
+	// --without-mirrors lets a recovery go on when a mirror is gone. It is off since the mirror may alone hold confirmed
+	// blocks. Turn it on once that mirror is known to be lost (journal/mirrors.md).
+	cmd.Flags().BoolVar(&terms.WithoutMirrors, "without-mirrors", false, "do not wait for the blocks of a mirror that is ahead, or out of reach")
 	cli.Require(cmd, "draft")
 	return online(cmd, byStewards, func(s *session, _ []string) (cli.Result, error) {
-		if len(*without) > 0 && !*acceptLoss {
-			return nil, cli.Usagef("--without goes with --accept-loss; otherwise any 2f+1 intact nodes will do")
-		}
-		archives := surveyArchives(s)
-		action, err := archives.Recover()
-		if *acceptLoss {
-			action, err = archives.AcceptLoss(*without...)
-		}
-		if err != nil {
+		transport := dial.New(dial.Options{})
+		defer transport.Close()
+		action, roster, err := steward.PlanRecovery(s.ctx, transport, s.Roster(), terms)
+		if s.keep(roster); err != nil {
 			return nil, err
 		}
-		action.Lead = protocol.PeriodOf(lead.Abs())
 		// It never expires, so it needs no date from a committee that cannot answer.
-		file := &orderFile{s.flags.draft, s.Roster(), steward.Draft(action, time.Now())}
-		file.orders.Sign(s.Roster().Ledger, s.keys...)
+		file := &orderFile{s.flags.draft, roster, steward.Draft(action, time.Now())}
+		file.orders.Sign(roster.Ledger, s.keys...)
 		summary := file.summary()
-		var warnings []string
-		committee := archives.Roster.Committee()
-		if archives.MayLackHandover() {
-			warnings = append(warnings, fmt.Sprintf("%s do not know of the handover that began epoch %d. This order carries it to them, and cannot finish unless some archive has its block: "+
-				`read "If a handover is lost" in the runbook first`, strings.Join(archives.Behind, ", "), committee.Epoch))
+		if terms.AcceptLoss && !terms.WithoutMirrors && !steward.SurveyArchives(s.ctx, transport, roster, terms.Without...).HasMirror() {
+			summary.Warning = "no node names a mirror, so this order gives up any blocks that only a mirror has. " +
+				"If you keep one, do not pass this draft on: put the mirror in a node's config.json, restart that node, and draft again"
 		}
-		if len(archives.Intact) < committee.Quorum() {
-			warnings = append(warnings, fmt.Sprintf("too few intact nodes answered to show that the ledger is still in epoch %d. "+
-				"If a later one has been published, this order is stale and recovers nothing: start the nodes, and draft it again", committee.Epoch))
-		}
-		summary.Warning = strings.Join(warnings, ". Also, ")
 		return summary, file.create()
 	})
 }
 
-func surveyArchives(s *session) steward.Archives {
+type recovered struct {
+	Epoch uint32 `json:"epoch"`
+	// Again says that the order only finished a handover, so that the committee may need another.
+	Again bool `json:"again"`
+}
+
+func (r recovered) Text(w io.Writer) {
+	fmt.Fprintf(w, "Epoch %d has begun.\n", r.Epoch)
+	if r.Again {
+		fmt.Fprintln(w, "This order only finished a handover that was under way. If any disk was put back, or `status` does not soon show the nodes ready, freeze them in the new epoch, and sign again.")
+	}
+}
+
+func submitRecovery(s *session, order *protocol.Order) (cli.Result, error) {
+	if next := order.Action.Committee; !next.Authorize(order) { // It keeps the present stewards, whom this machine may not know.
+		return nil, cli.Errorf(protocol.NotAllowed, "the order lacks %s; pass it on for `tallyline order sign`", counted(next.Threshold-next.StewardsAmong(order.Signatures), "signature"))
+	}
 	transport := dial.New(dial.Options{})
 	defer transport.Close()
-	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
-	defer cancel()
-	return steward.SurveyArchives(ctx, transport, s.Roster())
+	roster, err := steward.SubmitRecovery(s.ctx, transport, s.Roster(), order)
+	if s.keep(roster); err != nil {
+		return nil, err
+	}
+	return recovered{roster.Epoch(), order.Action.Plan.Base.Ends}, nil
+}
+
+// keep notes beside the charter the handovers that were learnt without the session's client.
+func (s *session) keep(roster *protocol.Roster) {
+	if roster.Epoch() > s.Roster().Epoch() {
+		keepHandovers(s.flags.charter, roster)
+	}
 }

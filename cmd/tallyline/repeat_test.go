@@ -8,7 +8,6 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
@@ -21,11 +20,12 @@ func TestACopyThatRepeatsAPaymentInDoubtShowsNoReceipt(t *testing.T) {
 		_, err := client.New(committee.Founding, clienttest.Nodes{Committee: committee}, client.Options{}).Sync(t.Context(), d, 100_00)
 		return err
 	}
-	memory, config := new(device.Memory), device.Config{Roster: committee.Founding, Now: committee.Now, Recent: 100, History: client.OpenHistory(folder.History(t.TempDir()))}
+	memory, config := new(device.Memory), device.Config{Roster: committee.Founding, Now: committee.Now, Recent: 100}
 	phone := fixture.Must(device.Create(memory, config, device.Identity{Key: key, Account: account, Device: id}))
 	require.NoError(t, sync(phone))
 	twin := fixture.Must(device.Open(memory.Clone(), config))
-	saved := fixture.Must(phone.Pay(device.Bill{To: shop, Amount: 40_00}))
+	name := device.Name{Text: "eggs"}
+	fixture.Must(phone.Pay(device.Bill{To: shop, Amount: 40_00, Name: name}))
 	for range 2 {
 		fixture.Must(twin.Spend(device.Bill{To: shop, Amount: 1_00}))
 	}
@@ -33,8 +33,6 @@ func TestACopyThatRepeatsAPaymentInDoubtShowsNoReceipt(t *testing.T) {
 	fixture.WantCode(t, sync(phone), device.RestoredCopy)
 	require.Equal(t, device.Saved, fixture.Must(phone.Payments())[0].Progress, "it has not asked yet")
 
-	answer := &device.Answer{Receipt: saved.Receipt}
-	answer.Seq = saved.Seq
-	_, err := new(payer).repeat(phone, answer)
+	_, _, err := phone.PaidAs(name)
 	require.ErrorContains(t, err, "do not pay again")
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -13,13 +14,13 @@ import (
 )
 
 // barWidth is the length of the busiest month's bar.
-const barWidth = 40
+const barWidth = 20
 
 func reportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "report --charter FILE --key FILE REPORT",
 		Short:   "List accounts that are near their limit, dormant, in arrears and so on, or trade by month",
-		Long:    "Show one of these reports:\n\n  trade       The payments confirmed in each month, refunds too.",
+		Long:    "Show one of these reports:\n\n  trade       " + steward.AboutTrade,
 		Example: "  tallyline report --charter charter.json --key ada.key dormant --sort -balance --csv > dormant.csv",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -77,14 +78,21 @@ func (r report) list(w io.Writer) {
 }
 
 func (r report) chart(w io.Writer) {
-	most := protocol.Amount(1)
-	for _, m := range r.Months {
-		most = max(most, m.Amount)
-	}
+	fmt.Fprintln(w, r.Spec.About)
+	charted := r.Trade[0].Amounts
+	most := max(1, slices.Max(charted))
 	table(w, func(row row) {
-		row("MONTH", "  PAYMENTS", "          AMOUNT")
-		for _, m := range r.Months {
-			row(m.Month, fmt.Sprintf("%10d", m.Spends), fmt.Sprintf("%16s", m.Amount), strings.Repeat("#", int(barWidth*m.Amount/most)))
+		cells := []any{"MONTH", "PAYMENTS"}
+		for _, column := range r.Trade {
+			cells = append(cells, fmt.Sprintf("%12s", strings.ToUpper(column.Title)))
+		}
+		row(cells...)
+		for i, m := range r.Months {
+			cells = []any{m.Month, fmt.Sprintf("%8d", m.Spends)}
+			for _, column := range r.Trade {
+				cells = append(cells, fmt.Sprintf("%12s", column.Amounts[i]))
+			}
+			row(append(cells, strings.Repeat("#", int(barWidth*max(0, charted[i])/most)))...)
 		}
 	})
 }

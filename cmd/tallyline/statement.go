@@ -21,7 +21,7 @@ func statementCommand() *cobra.Command {
 		Long: `List the account's confirmed history, oldest first.
 
 It is believed only if more nodes sign it than could be lying. The recovery key
-or a steward's can read it too.`,
+or a steward's can read it too. A till for staff reads only sales and their refunds.`,
 		Example: `  tallyline statement --device phone --newest --limit 20
   tallyline statement --device phone --csv > history.csv`,
 		Args: cobra.NoArgs,

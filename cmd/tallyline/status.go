@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -109,8 +111,11 @@ func statusCommand() *cobra.Command {
 	}
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		s, err := d.Status()
-		heard, _ := openHistory(folderOf(cmd)).Heard() // the device's own status does not need it
+		heard, _ := d.LastHeard() // the device's own status does not need it
 		full := fullStatus{statusOf(s), heard.Account}
+		if s.Stopped == protocol.Lost || heard.Account != nil && heard.Account.SalesOnly {
+			full.LastSeen = nil
+		}
 		full.notices = noticesOf(d)
 		return full, err
 	})
@@ -119,11 +124,13 @@ func statusCommand() *cobra.Command {
 type payments struct {
 	Made     []device.Payment  `json:"made"`
 	Received []device.Received `json:"received"`
-	Owed     []device.OpenBill `json:"owed,omitempty"`
-	Overpaid []device.OpenBill `json:"overpaid,omitempty"`
-	Behind   bool              `json:"behind,omitzero"` // as in client.History.Behind
+	Owed     []sales.OpenBill  `json:"owed,omitempty"`
+	Overpaid []sales.OpenBill  `json:"overpaid,omitempty"`
+	Paid     []sales.PaidBill  `json:"bills_paid,omitempty"`
+	Behind   bool              `json:"behind,omitzero"` // as in member.Summary
 	notices
 	device protocol.DeviceID
+	lost   bool
 }
 
 func paymentsCommand() *cobra.Command {
@@ -134,10 +141,13 @@ func paymentsCommand() *cobra.Command {
 	}
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		made, madeErr := d.Payments()
-		received, receivedErr := d.Receipts()
-		open, err := d.AllOpenBills()
-		p := payments{Made: orEmpty(made), Received: orEmpty(received), notices: noticesOf(d), device: d.Identity().Device}
-		p.Behind = openHistory(folderOf(cmd)).Behind()
+		p := payments{Made: orEmpty(made), notices: noticesOf(d), device: d.Identity().Device}
+		open, err := device.FromTable(d, func(t *sales.Table) []sales.OpenBill {
+			p.Received, p.Paid, p.Behind = orEmpty(t.Receipts()), t.PaidBills(), t.Behind != 0
+			return t.OpenBills()
+		})
+		status, _ := d.Status() // only for the wording
+		p.lost = status.Stopped == protocol.Lost
 		for _, bill := range open {
 			if bill.Excess > 0 {
 				p.Overpaid = append(p.Overpaid, bill)
@@ -145,7 +155,7 @@ func paymentsCommand() *cobra.Command {
 				p.Owed = append(p.Owed, bill)
 			}
 		}
-		return p, cmp.Or(madeErr, receivedErr, err)
+		return p, cmp.Or(madeErr, err)
 	})
 }
 
@@ -158,10 +168,12 @@ func orEmpty[T any](list []T) []T {
 }
 
 func (p payments) Text(w io.Writer) {
-	if p.Behind {
-		fmt.Fprintln(w, "Partly synced: the newest payments may be missing, so a paid bill may seem owed, and one paid twice may not show. `tallyline sync --hand-in` fetches them.")
+	if p.lost {
+		fmt.Fprintln(w, "This device is lost or retired, so it is no longer told of the account's payments.")
+	} else if p.Behind {
+		fmt.Fprintln(w, "History incomplete: the newest payments may be missing, so a paid bill may seem owed, and one paid twice may not show. `tallyline sync --hand-in` fetches them.")
 	}
-	if len(p.Made)+len(p.Received)+len(p.Owed)+len(p.Overpaid) == 0 {
+	if len(p.Made)+len(p.Received)+len(p.Owed)+len(p.Overpaid)+len(p.Paid) == 0 {
 		fmt.Fprintln(w, "This device has made and received no payments lately.")
 		return
 	}
@@ -190,13 +202,20 @@ func (p payments) Text(w io.Writer) {
 			fmt.Fprintf(w, "Payment %s: %v.\n", spendName(r.SpendID), delay)
 		}
 		if r.Progress != device.Confirmed {
-			fmt.Fprintf(w, "If the stewards ask, the claim number of %s for %s is %s.\n", spendName(r.SpendID), r.Amount, protocol.ClaimName(r.SpendID, r.ShortHash()))
+			fmt.Fprintf(w, "If the stewards ask, the receipt number of %s for %s is %s.\n", spendName(r.SpendID), r.Amount, protocol.ClaimName(r.SpendID, r.ShortHash()))
 		}
 	}
+	printPaidBills(w, p.Paid)
 	for _, bill := range p.Owed {
 		fmt.Fprintf(w, "Still owed on %s: %s.\n", bill.Ref, bill.Due)
 	}
 	for _, bill := range p.Overpaid {
 		fmt.Fprintf(w, "Paid more than once, and %s too much: %s. Check what you asked for; `tallyline statement` lists its payments, and `tallyline refund` pays one back.\n", bill.Excess, bill.Ref)
+	}
+}
+
+func printPaidBills(w io.Writer, bills []sales.PaidBill) {
+	for _, bill := range bills {
+		fmt.Fprintf(w, "Request %s is paid: %s, by payment %s.\n", bill.Ref, bill.Paid, strings.Join(bill.Payments, " and "))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -17,7 +18,8 @@ const syncHelp = `Have this device's payments confirmed, and refill its grant.
 
 It also learns what became of the receipts that the device keeps, and hands in
 those whose payers have not synced. Only while payers are syncing in great
-numbers, as after an outage, does it leave the receipts to them.
+numbers, as after an outage, does it leave the receipts to them. With --wait
+it then stays until they have synced, and settles the receipts.
 
 A sync can be cut off or repeated at any moment, and the device can pay all the
 while. If the payments are confirmed but the refill is refused, the sync still
@@ -42,6 +44,7 @@ func syncCommand() *cobra.Command {
 	// about to confirm them, and every payee handing in would swamp the nodes. Turn it on if
 	// signal will be brief. Its gain was not measured (journal/settling.md, "When to hand in").
 	handIn := cmd.Flags().Bool("hand-in", false, "hand in the kept receipts now, even while payers are syncing in great numbers")
+	wait := cmd.Flags().Bool("wait", false, "if payers are syncing in great numbers, stay until the kept receipts can be settled")
 	return online(cmd, byDevice, func(s *session, _ []string) (cli.Result, error) {
 		if cmd.Flags().Changed("want") {
 			if err := s.device.SetWant(want); err != nil {
@@ -49,6 +52,11 @@ func syncCommand() *cobra.Command {
 			}
 		}
 		r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments, HandIn: *handIn})
+		for *wait && err == nil && r.Synced.Rush && r.Appointment != nil {
+			if r, err = s.comeBack(r); err != nil {
+				return nil, fmt.Errorf("the device synced, but could not come back for its receipts: %w", err)
+			}
+		}
 		switch {
 		case protocol.CodeOf(err) == protocol.NewerVersion:
 			return nil, fmt.Errorf("this device can go on paying what is left of its grant, but its sync did not finish: %w", err)
@@ -58,15 +66,31 @@ func syncCommand() *cobra.Command {
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)
 		}
 		result := syncResult{
-			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal,
+			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: r.Bills,
 			Balance: r.Synced.Balance, Paid: r.Settled.Paid, Refused: r.Settled.Refused, HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
-		if r.Account != nil {
+		if r.Account != nil && !r.Account.SalesOnly {
 			result.Balance = &r.Account.Balance
+			if gap := client.GapOf(r.Synced.Status, r.Account, 0, time.Now()); len(gap.Others) == 0 {
+				result.tiedUp = gap.TiedUp
+			}
 		}
 		result.notices = noticesOf(s.device)
 		return result, nil
 	})
+}
+
+// comeBack keeps a sync's appointment, and returns what the two have learnt between them.
+func (s *session) comeBack(last client.Reconnected) (client.Reconnected, error) {
+	s.watchdog.Stop()
+	if err := s.Await(client.WithProgress(s.ctx, func() {}), last.Appointment); err != nil {
+		return last, err
+	}
+	s.progressed()
+	r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments, Keeps: last.Appointment})
+	r.Settled.Paid, r.Settled.Refused = append(last.Settled.Paid, r.Settled.Paid...), append(last.Settled.Refused, r.Settled.Refused...)
+	r.Settled.HandedIn += last.Settled.HandedIn
+	return r, err
 }
 
 func surrenderCommand() *cobra.Command {
@@ -85,9 +109,11 @@ type syncResult struct {
 	Refusal  protocol.Code     `json:"refill_refused,omitzero"`
 	Paid     []device.Received `json:"receipts_paid,omitempty"`
 	Refused  []device.Received `json:"receipts_refused,omitempty"`
+	Bills    []sales.PaidBill  `json:"bills_paid,omitempty"`
 	HandedIn int               `json:"handed_in,omitzero"`
 	ComeBack int               `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
 	Balance  *protocol.Amount  `json:"balance,omitzero"`     // the account's, if signal lasted
+	tiedUp   protocol.Amount   // if no other device has credit to give back
 }
 
 func (r syncResult) Text(w io.Writer) {
@@ -95,21 +121,24 @@ func (r syncResult) Text(w io.Writer) {
 		fmt.Fprintf(w, "Confirmed up to entry %d. ", r.Confirmed)
 	}
 	fmt.Fprintln(w, r.grant())
-	if r.Refusal != protocol.OK {
+	if r.Refusal == protocol.NoCredit && r.tiedUp > 0 {
+		fmt.Fprintf(w, "No refill: %s is tied up on devices that are lost or expired; `tallyline balance` says how it comes back.\n", r.tiedUp)
+	} else if r.Refusal != protocol.OK {
 		fmt.Fprintf(w, "No refill: %v.\n", r.Refusal.Err())
 	}
 	var sum protocol.Amount
-	var sales int
+	var count int
 	for _, p := range r.Paid {
 		if p.Why == protocol.OK {
-			sum, sales = sum+p.Amount, sales+1
+			sum, count = sum+p.Amount, count+1
 		} else {
 			fmt.Fprintf(w, "Payment %s, of %s, is confirmed, but may have been counted before, here or at another device.\n", spendName(p.SpendID), p.Amount)
 		}
 	}
-	if sales > 0 {
-		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(sales, "receipt"), sum)
+	if count > 0 {
+		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(count, "receipt"), sum)
 	}
+	printPaidBills(w, r.Bills)
 	if r.Waiting > 0 {
 		fmt.Fprintf(w, "Still waiting for %s. `tallyline payments` says why, if handing in was not enough.\n", counted(r.Waiting, "receipt"))
 	}

@@ -45,7 +45,7 @@ func counted[N int | uint64](n N, noun string) string {
 
 func accountName(account protocol.AccountID) string {
 	if account == protocol.Reserve {
-		return "the reserve"
+		return "cooperative"
 	}
 	return account.String()
 }

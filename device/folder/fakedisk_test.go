@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+
+	"ferrowmere.coop/tallyline/device/ordered"
 )
 
 var errDead = errors.New("the process is dead")
@@ -30,7 +32,7 @@ func newFakeDisk() *fakeDisk {
 }
 
 // open returns a new handle, as a new process would have.
-func (d *fakeDisk) open() *Storage { return &Storage{disk: d, lock: noLock{}} }
+func (d *fakeDisk) open() *Storage { return &Storage{disk: d, lock: noLock{}, store: ordered.Memory()} }
 
 type noLock struct{}
 

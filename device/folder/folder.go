@@ -18,10 +18,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/ordered/boltfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -30,8 +33,8 @@ const (
 	nextName = "log.next"
 	lockName = "lock"
 
-	historyName = "history"
-	shelfName   = "shelf"
+	// TableName is the file with the table of sales.
+	TableName = "sales.db"
 )
 
 // Storage is a device.Storage in a folder. Any number of processes may use the
@@ -40,8 +43,7 @@ type Storage struct {
 	disk  disk
 	lock  locker
 	dir   string
-	cache bool   // see OpenCache
-	shelf bool   // see Shelf
+	store ordered.Store
 	seen  marker // as this handle left it; zero if unknown
 }
 
@@ -69,51 +71,18 @@ func (l folderLock) Unlock() error { return errors.Join(l.file.Unlock(), l.folde
 // Open returns the storage in dir, which must exist by the time it is used.
 func Open(dir string) *Storage {
 	lock := folderLock{flock.New(filepath.Clean(dir), flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(dir, lockName))}
-	return &Storage{disk: osDisk(dir), lock: lock, dir: dir}
+	return &Storage{disk: osDisk(dir), lock: lock, dir: dir, store: boltfile.Open(filepath.Join(dir, TableName))}
 }
 
-// History returns the lists for client.OpenHistory, in a folder beside the log of the device in dir.
-func History(dir string) func(name string) device.Storage {
-	return func(name string) device.Storage { return OpenCache(filepath.Join(dir, historyName, name)) }
-}
-
-// Shelf implements device.Shelved, with folders beside the log.
-func (s *Storage) Shelf(name string) device.Storage {
-	list := Open(filepath.Join(s.dir, shelfName, name))
-	list.makeDir()
-	list.shelf = true
-	return list
-}
-
-// OpenCache is Open for records that can be fetched again. It makes dir and its parent, and starts afresh if the records are damaged.
-func OpenCache(dir string) *Storage {
-	s := Open(dir)
-	s.makeDir()
-	s.cache = true
-	return s
-}
-
-// makeDir makes a list's folder and the one that holds it, but never the device's own, which may have been moved.
-// Lock reports any failure.
-func (s *Storage) makeDir() {
-	_ = os.Mkdir(filepath.Dir(s.dir), 0o700)
-	_ = os.Mkdir(s.dir, 0o700)
-}
+// Store implements device.Home.
+func (s *Storage) Store() ordered.Store { return s.store }
 
 // Lock implements device.Storage.
 func (s *Storage) Lock() ([][]byte, bool, error) {
-	err := s.lock.Lock()
-	if s.cache && errors.Is(err, fs.ErrNotExist) { // a cache may be deleted at any time
-		s.makeDir()
-		err = s.lock.Lock()
-	}
-	if err != nil {
+	if err := s.lock.Lock(); err != nil {
 		return nil, false, fmt.Errorf("locking the device's folder: %w", err)
 	}
 	records, changed, err := s.load()
-	if s.cache && errors.Is(err, device.ErrCorrupt) {
-		s.seen, changed, err = marker{}, true, nil // the next write replaces the file
-	}
 	if err != nil {
 		s.seen = marker{}
 		s.Unlock()
@@ -155,9 +124,7 @@ func (s *Storage) load() ([][]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	if s.seen = m; s.cache {
-		return records, true, nil
-	}
+	s.seen = m
 	// The last writer may have died before its syncs, leaving a marker or a file
 	// name that we can see and a power cut would still take away.
 	if err := writeSynced(f, m.encode(), 0); err != nil {
@@ -169,10 +136,13 @@ func (s *Storage) load() ([][]byte, bool, error) {
 	return records, true, nil
 }
 
-// leftovers refuses a folder with no log if it has a device's other lists, which a new device would take for its own.
+// leftovers refuses a folder with no log if it has a device's other files, which a new device would take for its own.
 func (s *Storage) leftovers() error {
-	for _, lists := range []string{historyName, shelfName} {
-		if left, _ := fs.Glob(os.DirFS(s.dir), lists+"/*/"+logName); len(left) > 0 {
+	if s.has(movedName) {
+		return protocol.Errorf(device.CorruptLog, "a move of the device to or from %s was cut off; nothing is lost, so repeat that command", s.dir)
+	}
+	for _, pattern := range []string{TableName, historyName + "/*/" + logName, shelfName + "/*/" + logName} {
+		if left, _ := fs.Glob(os.DirFS(s.dir), pattern); len(left) > 0 {
 			return protocol.Errorf(device.CorruptLog, "%s held a device whose log is gone; move the whole folder aside, and add a new device in the place of that one", s.dir)
 		}
 	}
@@ -209,22 +179,14 @@ func (s *Storage) Append(record []byte) error {
 
 // Replace implements device.Storage.
 func (s *Storage) Replace(record []byte) error {
-	framed := frame(record)
-	next := newMarker(int64(len(framed)))
-	header := make([]byte, headerSize)
-	copy(header, next.encode())
+	log, next := encodeLog(record)
 	s.seen = marker{}
 
-	if shelf := filepath.Dir(s.dir); s.shelf { // its folders may be new, and must outlast a power cut before anything in them is relied on
-		if err := errors.Join(osDisk(shelf).Sync(), osDisk(filepath.Dir(shelf)).Sync()); err != nil {
-			return err
-		}
-	}
 	f, err := s.disk.Create(nextName)
 	if err != nil {
 		return err
 	}
-	if err = writeSynced(f, append(header, framed...), 0); err != nil {
+	if err = writeSynced(f, log, 0); err != nil {
 		_ = f.Truncate(0) // on a disk that is nearly full, it has taken the room that smaller writes need
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
@@ -252,4 +214,19 @@ func writeSynced(f file, data []byte, offset int64) error {
 		return err
 	}
 	return f.Sync()
+}
+
+// Mend implements device.Mendable. It keeps the damaged file under another name.
+func (s *Storage) Mend(fill func(ordered.Store) error) error {
+	table := filepath.Join(s.dir, TableName)
+	fresh := table + ".mended"
+	defer os.Remove(fresh + ".lock")
+	if err := errors.Join(os.RemoveAll(fresh), fill(boltfile.Open(fresh))); err != nil {
+		return err
+	}
+	_ = os.Link(table, fmt.Sprintf("%s.damaged-%d", table, time.Now().Unix())) // not every file system can
+	if err := os.Rename(fresh, table); err != nil {
+		return err
+	}
+	return s.disk.Sync()
 }

@@ -217,26 +217,16 @@ func TestAWriteThatDoesNotFitLeavesTheDiskAsMuchRoomAsBefore(t *testing.T) {
 	require.Equal(t, []string{"first", "a sale"}, saved)
 }
 
-// A new device in such a folder would take the old one's history and shelf for its own.
+// A new device in such a folder would take the old one's payments for its own.
 func TestAFolderThatHasLostItsLogIsDamagedAndNotEmpty(t *testing.T) {
-	for name, list := range map[string]func(dir string) device.Storage{
-		"history": func(dir string) device.Storage { return History(dir)("account") },
-		"shelf":   func(dir string) device.Storage { return Open(dir).Shelf("bills") },
-	} {
+	for _, name := range []string{TableName, "history/account/log", "shelf/bills/log"} {
 		dir := t.TempDir()
-		left := list(dir)
-		if _, _, err := left.Lock(); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := read(Open(dir)); err != nil {
-			t.Fatalf("with an empty %s: %v", name, err)
-		}
-		if err := left.Append([]byte("the old device's")); err != nil {
-			t.Fatal(err)
-		}
-		left.Unlock()
-		if _, err := read(Open(dir)); protocol.CodeOf(err) != device.CorruptLog {
-			t.Errorf("a folder with a %s and no log: %v", name, err)
-		}
+		left := filepath.Join(dir, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(left), 0o700))
+		_, err := read(Open(dir))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(left, []byte("the old device's"), 0o600))
+		_, err = read(Open(dir))
+		require.Equal(t, device.CorruptLog, protocol.CodeOf(err), name)
 	}
 }

@@ -83,3 +83,11 @@ func unframe(b []byte) ([]byte, bool) {
 	}
 	return b[frameSize:end:end], true
 }
+
+// encodeLog returns a whole file with one record.
+func encodeLog(record []byte) ([]byte, marker) {
+	framed := frame(record)
+	m, header := newMarker(int64(len(framed))), make([]byte, headerSize)
+	copy(header, m.encode())
+	return append(header, framed...), m
+}

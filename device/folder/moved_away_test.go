@@ -13,11 +13,12 @@ import (
 func TestAFolderThatWasMovedAwayIsNotMadeAgain(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "device")
 	require.NoError(t, os.Mkdir(dir, 0o700))
-	open := History(dir)("open")
+	open := Open(dir)
 	require.NoError(t, os.Rename(dir, dir+".moved"))
-	for _, list := range []device.Storage{open, History(dir)("new"), Open(dir).Shelf("new")} {
+	for _, list := range []device.Home{open, Open(dir)} {
 		_, _, err := list.Lock()
 		require.ErrorIs(t, err, os.ErrNotExist)
+		require.ErrorIs(t, list.Store().View(nil), os.ErrNotExist)
 	}
 	require.NoDirExists(t, dir)
 }

@@ -45,7 +45,7 @@ func (s *Storage) overwritten() bool {
 
 // leaveTrace ignores failures, since the records are safe without it. The next Unlock tries again.
 func (s *Storage) leaveTrace() {
-	if s.cache || s.shelf || s.seen == (marker{}) {
+	if s.seen == (marker{}) {
 		return
 	}
 	latest, own, err := s.traces()

@@ -10,18 +10,19 @@ import (
 )
 
 func TestAPaymentThatFailsIsNotMadeOrElseSaysThatItMayBe(t *testing.T) {
-	ticket, made := device.Ticket{1}, 0
+	name, made := device.Name{Text: "eggs"}, 0
 	for changes := 0; ; changes++ {
 		disk := newFakeDisk()
 		m, d := newMarket(t, disk.open())
 		disk.changesLeft = changes
-		_, err := d.Pay(device.Bill{To: m.shop, Amount: 1, Ticket: ticket})
+		_, err := d.Pay(device.Bill{To: m.shop, Amount: 1, Name: name})
 		if err == nil {
 			break
 		}
 		disk.changesLeft = -1
 		saved := fixture.Must(d.Status()).Saved == 1
-		require.Equal(t, saved, fixture.Must(d.Untold(ticket)) != nil)
+		_, named, unread := d.PaidAs(name)
+		require.Equal(t, []any{saved, nil}, []any{named, unread})
 		if saved {
 			made++
 			fixture.WantCode(t, err, MaybeSaved)

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/platform/door"
 	"ferrowmere.coop/tallyline/protocol"
@@ -22,6 +23,10 @@ type Service interface {
 	Submit(ctx context.Context, command []byte) (confirmation []byte, err error)
 	// Read returns the signed answer to a query.
 	Read(ctx context.Context, query []byte) (answer []byte, err error)
+	// Wait tells a device when to read: at once, or through the caller once it has seated it.
+	Wait(ctx context.Context, wait client.Wait, caller Waiter) (client.Advice, error)
+	// Crowded reports whether refills are waiting at the node, so that reads should.
+	Crowded() bool
 	// Certificate returns the highest certificate, or nil before the first.
 	Certificate() ([]byte, error)
 	// Handovers returns the handovers that lead on from an epoch.
@@ -73,7 +78,7 @@ func OnceReplied(ctx context.Context, release func()) {
 // serve answers one call. The reply is empty if the call has failed. While a request is arriving, it takes only as
 // much memory as the bytes that have come, whatever length was announced, and the door may close the connection to
 // free that memory.
-func serve(ctx context.Context, service Service, r *http.Request) []byte {
+func serve(ctx context.Context, service Service, r *http.Request, caller Waiter) []byte {
 	p, body := placeOf(ctx), io.LimitReader(r.Body, wire.MaxRequestBytes+1)
 	p.Excuse()
 	var pieces [][]byte
@@ -94,7 +99,7 @@ func serve(ctx context.Context, service Service, r *http.Request) []byte {
 		return encode(wire.Reply{}, err)
 	}
 	defer p.Serving()()
-	return answer(ctx, service, request)
+	return answer(ctx, service, request, caller)
 }
 
 // readPiece is io.ReadFull, except that it tells a body that ended from one that was cut off.
@@ -107,15 +112,20 @@ func readPiece(body io.Reader) (piece []byte, err error) {
 	return piece[:filled], err
 }
 
-func answer(ctx context.Context, service Service, request wire.Request) []byte {
+func answer(ctx context.Context, service Service, request wire.Request, caller Waiter) []byte {
 	var r wire.Reply
 	var err error
 	switch request.Method {
 	case wire.Submit:
 		r.Result, err = service.Submit(ctx, request.Body)
 		placeOf(ctx).Earn(len(r.Result))
-		r.Handovers = service.Handovers(request.Epoch)
+		r.Handovers, r.Crowded = service.Handovers(request.Epoch), err == nil && service.Crowded()
+	case wire.Wait:
+		placeOf(ctx).CanWait()
+		r.Result, err = wait(ctx, service, request.Body, caller)
+		placeOf(ctx).Earn(len(r.Result))
 	case wire.Read:
+		placeOf(ctx).CanWait()
 		r.Result, err = service.Read(ctx, request.Body)
 		placeOf(ctx).Earn(len(r.Result))
 	case wire.Status:

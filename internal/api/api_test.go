@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/platform/door"
 	"ferrowmere.coop/tallyline/internal/platform/pin"
@@ -28,9 +29,13 @@ type echo struct{}
 
 func (echo) Submit(_ context.Context, command []byte) ([]byte, error) { return command, nil }
 func (echo) Read(_ context.Context, query []byte) ([]byte, error)     { return query, nil }
-func (echo) Certificate() ([]byte, error)                             { return nil, nil }
-func (echo) Handovers(uint32) [][]byte                                { return nil }
-func (echo) Health() Health                                           { return Health{} }
+func (echo) Crowded() bool                                            { return false }
+func (echo) Wait(context.Context, client.Wait, Waiter) (client.Advice, error) {
+	return client.Advice{}, nil
+}
+func (echo) Certificate() ([]byte, error) { return nil, nil }
+func (echo) Handovers(uint32) [][]byte    { return nil }
+func (echo) Health() Health               { return Health{} }
 
 // A stalling Service works on each command until its caller has gone, and shows its connection.
 type stalling struct {
@@ -64,10 +69,10 @@ func TestARequestIsDroppedWithItsConnectionThoughMoreBytesFollowIt(t *testing.T)
 }
 
 func FuzzNoRequestCrashesTheServer(f *testing.F) {
-	for method := range wire.Status + 2 {
+	for method := range wire.Wait + 2 {
 		f.Add(wire.Request{Method: method, Body: []byte("hi")}.Encode())
 	}
-	handler := newHandler(echo{})
+	handler := newHandler(echo{}, nil)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		conn, _ := net.Pipe()
 		ctx := context.WithValue(t.Context(), placeKey{}, door.ForDevices().Admit(conn))
@@ -130,7 +135,7 @@ func (u unread) Write([]byte) (int, error) {
 }
 
 func TestRepliesThatAreNotReadCountAgainstTheDoorsMemory(t *testing.T) {
-	d, handler, writing := door.ForHandshakes(4), newHandler(echo{}), make(chan *door.Conn)
+	d, handler, writing := door.ForHandshakes(4), newHandler(echo{}, nil), make(chan *door.Conn)
 	conn, _ := net.Pipe()
 	place := d.Admit(conn) // which has no memory to give
 	defer place.Close()
@@ -147,7 +152,7 @@ func TestARequestThatWaitsKeepsNoFields(t *testing.T) {
 	// The body adds its trailer to the request that it was parsed with, so that one must not be a copy.
 	*request = *request.WithContext(context.WithValue(t.Context(), placeKey{}, door.ForDevices().Admit(conn)))
 	service, reply := stalling{places: make(chan *door.Conn)}, httptest.NewRecorder()
-	go newHandler(service).ServeHTTP(reply, request)
+	go newHandler(service, nil).ServeHTTP(reply, request)
 	<-service.places
 	require.Nil(t, request.Header)
 	require.Nil(t, request.Trailer)
@@ -169,7 +174,7 @@ func TestWhatIsHeldForAReplyIsReleasedOnlyOnceTheCallerHasItOrHasGone(t *testing
 	conn, _ := net.Pipe()
 	service, place, writing := releasing{released: make(chan struct{})}, door.ForDevices().Admit(conn), make(chan *door.Conn)
 	ctx, body := context.WithValue(t.Context(), placeKey{}, place), bytes.NewReader(wire.Request{Method: wire.Read}.Encode())
-	go newHandler(service).ServeHTTP(unread{httptest.NewRecorder(), place, writing}, httptest.NewRequestWithContext(ctx, http.MethodPost, wire.Path, body))
+	go newHandler(service, nil).ServeHTTP(unread{httptest.NewRecorder(), place, writing}, httptest.NewRequestWithContext(ctx, http.MethodPost, wire.Path, body))
 	<-writing
 	select {
 	case <-service.released:

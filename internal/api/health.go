@@ -14,14 +14,14 @@ const (
 	// CatchingUp: it does not vote yet, and so counts as one of the f faults. Towards
 	// the end of this, it answers clients.
 	CatchingUp State = "catching_up"
-	// Ready: it answers clients, it has voted lately, and certificates are coming.
+	// Ready: it answers clients, it has voted lately, and its trial commands are being confirmed.
 	Ready State = "ready"
-	// NoQuorum: it reaches too few nodes, or no certificate has come for well over a heartbeat.
+	// NoQuorum: it reaches too few nodes, its trials are not confirmed in time, or no certificate has come for well over a heartbeat.
 	NoQuorum State = "no_quorum"
 	// Retired: a handover left it out of the committee. It only passes on
 	// handovers, so that devices find their way to the new committee.
 	Retired State = "retired"
-	// Recovering: it has the stewards' order to recover, and confirms nothing more in this epoch.
+	// Recovering: it is frozen, and confirms nothing until the stewards have recovered the committee.
 	Recovering State = "recovering"
 	// RolledBack: it has seen proof that the committee lost confirmed blocks, and waits for an order to recover.
 	RolledBack State = "rolled_back"
@@ -44,8 +44,12 @@ type Health struct {
 	Peers int `json:"peers"`
 	// Voting says that the node has signed a vote on one of the latest blocks.
 	Voting bool `json:"voting"`
+	// Unconfirmed says that it votes and reaches a quorum, and yet its last trial command was not confirmed in time.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
 	// Intact says that the archive has every block that this node has signed for. A recovery needs 2f+1 intact archives.
 	Intact bool `json:"intact"`
+	// Frozen is there while the node waits for an order to recover.
+	Frozen *protocol.Frozen `json:"frozen,omitempty"`
 	// Indexing says that it is building its index again. It may be Ready, but tells nobody of past payments, so it counts as one of the f faults.
 	Indexing bool `json:"indexing,omitzero"`
 	// Syncs counts those applied since this node started, through any node.
@@ -60,6 +64,27 @@ type Health struct {
 	Liars       []string `json:"liars,omitempty"`
 	// ClockSkew is how far its clock is ahead of the median of the committee's.
 	ClockSkew protocol.Period `json:"clock_skew_ms"`
+	// WebCertificate is nil if the node speaks no TLS to browsers.
+	WebCertificate *WebCertificate `json:"web_certificate,omitempty"`
+}
+
+// A WebCertificate describes the one that a node shows to browsers.
+type WebCertificate struct {
+	Expires protocol.Time `json:"expires"` // 0 if it has none yet
+	// Overdue says that it is missing, or should have been renewed by now.
+	Overdue bool `json:"overdue"`
+}
+
+// Problem says what is wrong with an overdue certificate.
+func (c WebCertificate) Problem(now time.Time) string {
+	switch end := c.Expires.Std(); {
+	case c.Expires == 0:
+		return "has not been issued, so no wallet can reach the node"
+	case now.After(end):
+		return "expired on " + end.Format(time.DateOnly) + ", so no wallet can reach the node"
+	default:
+		return "expires on " + end.Format(time.DateOnly) + ", and has not been renewed"
+	}
 }
 
 // ClockIsOff reports whether the skew is more than delays on the way could explain.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"ferrowmere.coop/tallyline/client/wire"
@@ -25,6 +26,8 @@ type Server struct {
 	http    *http.Server
 	door    *door.Door
 	gap     func() time.Duration
+	back    *returns
+	serving sync.Once
 }
 
 // NewServer makes a server for service, which lets new callers in a gap apart.
@@ -32,8 +35,9 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 	// Not HTTP/2: net/http lets each such connection hold most of a megabyte that the door cannot see.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	return &Server{service: service, door: door.ForDevices(), gap: gap, http: &http.Server{
-		Handler:           newHandler(service),
+	back := newReturns()
+	return &Server{service: service, back: back, door: door.ForDevices(), gap: gap, http: &http.Server{
+		Handler:           newHandler(service, back),
 		Protocols:         &protocols,
 		MaxHeaderBytes:    2 << 10, // net/http adds 4 KiB. Clients send no cookies.
 		ReadHeaderTimeout: 15 * time.Second,
@@ -61,6 +65,7 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 // Serve answers callers on listener until Close. With no TLS configuration it
 // speaks plain HTTP, which is for loopback or for use behind a proxy.
 func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
+	s.serving.Do(func() { go s.http.Serve(s.back) }) // until Close
 	listener = &pacedListener{Listener: s.door.Listen(listener), gap: s.gap, refusing: s.Refusing}
 	if config != nil {
 		config = config.Clone()
@@ -73,7 +78,13 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 }
 
 // Close drops every listener and connection. Callers move on to another node.
-func (s *Server) Close() error { return s.http.Close() }
+func (s *Server) Close() error {
+	defer s.door.CloseSeats()
+	return s.http.Close()
+}
+
+// Queued returns how many callers are waiting to be let in.
+func (s *Server) Queued() int { return s.door.Queued() }
 
 // streams gives net/http its connections with TLS and the door's accounts already beneath them.
 type streams struct {
@@ -91,23 +102,21 @@ func (l streams) Accept() (net.Conn, error) {
 
 // newHandler serves any origin. Every request carries its own signature and no cookie, so a foreign
 // page gains nothing by calling it. A call needs no header, so a browser sends no preflight.
-func newHandler(service Service) http.Handler {
+func newHandler(service Service, back *returns) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Parsed, tiny fields take many times their length. So none is kept.
-		fromPage := r.Header.Get("Origin") != ""
+		caller := &waiter{fromPage: r.Header.Get("Origin") != "", back: back}
 		r.Header, r.Trailer = nil, nil
 		if stream, ok := r.Context().Value(streamKey{}).(*door.Stream); ok {
 			stream.DropHeaders()
+			caller.stream = stream
 		}
 		// A ServeMux would redirect some paths, with replies several times as long as the request.
 		if r.Method != http.MethodPost || r.URL.Path != wire.Path {
 			w.WriteHeader(http.StatusNotFound)
 			return
 		}
-		w.Header().Set("Content-Type", "application/octet-stream")
-		if fromPage {
-			w.Header().Set("Access-Control-Allow-Origin", "*")
-		}
+		setHeaders(w.Header(), caller.fromPage)
 		var replied []func()
 		defer func() {
 			for _, release := range replied {
@@ -115,8 +124,20 @@ func newHandler(service Service) http.Handler {
 			}
 		}()
 		ctx := context.WithValue(r.Context(), repliedKey{}, &replied)
-		reply := serve(ctx, service, r)
+		reply := serve(ctx, service, r, caller)
+		if caller.seated {
+			caller.take(w)
+			return
+		} else if caller.taken != nil { // It found no seat, so it will be away for a while, and descriptors may be short.
+			w.Header().Set("Connection", "close")
+		}
 		defer Hold(ctx, cap(reply))() // for as long as the caller takes to read it
 		_, _ = w.Write(reply)         // fails only if the caller has gone
 	})
+}
+
+func setHeaders(h http.Header, fromPage bool) {
+	if h.Set("Content-Type", "application/octet-stream"); fromPage {
+		h.Set("Access-Control-Allow-Origin", "*")
+	}
 }

@@ -77,7 +77,6 @@ type Status struct {
 	Voting  bool   // whether it has voted at a recent height, in this run
 	Peers   int    // connected
 	Waiting int    // bytes submitted here and not yet sequenced
-	Filled  int    // files of the block log, in this run; each has about 32 MiB or 256 blocks
 	// Silent are the peers that have sent it no vote at any recent height.
 	Silent []peer.ID
 	// Skew is how far its clock is ahead of the median of the committee's.

@@ -61,7 +61,7 @@ func (e *Engine) Status() Status {
 	var status Status
 	status.Waiting = e.outbox.WaitingBytes()
 	if v := e.voter.Load(); v != nil {
-		status.Height, status.Filled = uint64(v.Chain.Decided(v.Blocks)), v.Blocks.FilesFilled()
+		status.Height = uint64(v.Chain.Decided(v.Blocks))
 		status.Voting, status.Silent = v.Activity()
 		status.Peers, status.Skew = v.Connected(), v.Skew()
 	}
@@ -194,12 +194,6 @@ func Begin(dir string, node peer.ID, epoch uint64) error {
 func HasVoteRecord(dir string) bool {
 	record, err := signer.Read(disk.OS, dir)
 	return err == nil && record != nil
-}
-
-// HasVotedSince reports whether the record in dir has a vote in an epoch, or a later one.
-func HasVotedSince(dir string, epoch uint64) bool {
-	record, _ := signer.Read(disk.OS, dir)
-	return record != nil && record.Last.At.Compare(signer.Position{Epoch: epoch}) > 0
 }
 
 // Distrust records in dir that the node's record of its votes may be old; see signer.Distrust.

@@ -28,6 +28,7 @@ type target int
 
 const (
 	theLedger  target = iota
+	anyNumber         // an account's, or a vacant one
 	anyAccount        // a member's, or the reserve
 	aMember
 	aDevice // of the member's account that the action names
@@ -72,10 +73,14 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.Recover:          {theLedger, (*Ledger).changeCommittee},
 	protocol.SetLimits:        {theLedger, (*Ledger).setLimits},
 	protocol.SetLevy:          {theLedger, always((*Ledger).setLevy)},
+	protocol.ChargeDues:       {theLedger, always((*Ledger).chargeDues)},
 	protocol.CloseAccount:     {aMember, always((*Ledger).closeAccount)},
 	protocol.WriteOff:         {aMember, (*Ledger).writeOff},
-	protocol.PayOut:           {anyAccount, (*Ledger).payOut},
+	protocol.PayOut:           {anyNumber, (*Ledger).payOut},
 	protocol.MakeGood:         {theLedger, (*Ledger).makeGood},
+	protocol.ChargePayer:      {aMember, (*Ledger).makeGood},
+	protocol.ReopenAccount:    {theLedger, (*Ledger).reopenAccount},
+	protocol.RegainDevice:     {aMember, (*Ledger).regainDevice},
 }
 
 // always makes the effect of a change that cannot be refused.
@@ -93,9 +98,9 @@ func (l *Ledger) act(a *protocol.Action, byStewards bool) protocol.Result {
 	case !known:
 		return protocol.Result{Code: protocol.Malformed}
 	case effect.on == theLedger:
-	case a.Account >= l.accounts.len:
+	case a.Account >= l.accounts.len, effect.on != anyNumber && !l.hasAccount(a.Account):
 		return protocol.Result{Code: protocol.UnknownAccount}
-	case effect.on != anyAccount && a.Account == protocol.Reserve:
+	case effect.on >= aMember && a.Account == protocol.Reserve:
 		return protocol.Result{Code: protocol.NotAllowed}
 	case effect.on == aDevice && !l.belongs(a.Device, a.Account):
 		return protocol.Result{Code: protocol.UnknownDevice}
@@ -104,16 +109,16 @@ func (l *Ledger) act(a *protocol.Action, byStewards bool) protocol.Result {
 }
 
 func (l *Ledger) openAccounts(a allowedAction) protocol.Result {
-	limits := l.limits
+	limits, devices := l.limits, 0
 	for _, o := range a.Openings {
-		limits += o.Limit
+		limits, devices = limits+o.Limit, devices+len(o.Devices)
 		for i, e := range o.Devices {
 			if slices.ContainsFunc(o.Devices[:i], func(f protocol.Enrolment) bool { return f.Key == e.Key }) {
 				return protocol.Result{Code: protocol.AlreadyEnrolled}
 			}
 		}
 	}
-	if limits > maxLimits || l.accounts.len > maxRows || l.devices.len > maxRows {
+	if limits > maxLimits || !l.hasNumbersFor(len(a.Openings), devices) {
 		return protocol.Result{Code: protocol.LedgerFull}
 	}
 	if !a.byStewards {
@@ -141,6 +146,8 @@ func (l *Ledger) addOrReplace(a allowedAction) protocol.Result {
 	}
 	if code := l.roomFor(a); code != protocol.OK {
 		return protocol.Result{Code: code}
+	} else if !l.hasNumbersFor(0, 1) {
+		return protocol.Result{Code: protocol.LedgerFull}
 	}
 	wasMain := slices.Contains(a.Replaces, l.mainOf(a.Account)) || slices.Contains(a.Replaces, l.accounts.at(a.Account).main)
 	for _, old := range a.Replaces {
@@ -172,8 +179,6 @@ func (l *Ledger) roomFor(a allowedAction) protocol.Code {
 		return protocol.TooManyEnrolments
 	case inUse >= protocol.MaxDevices:
 		return protocol.TooManyDevices
-	case l.devices.len > maxRows:
-		return protocol.LedgerFull
 	}
 	return protocol.OK
 }
@@ -181,8 +186,12 @@ func (l *Ledger) roomFor(a allowedAction) protocol.Code {
 func (l *Ledger) enrol(id protocol.AccountID, key protocol.PublicKey, name string) protocol.DeviceID {
 	a := l.editAccount(id)
 	a.enrolments++
-	a.newest = l.addDevice(device{key: key, account: id, older: a.newest, cap: protocol.MaxAmount, demand: firstDemand}, name)
+	a.newest = l.addDevice(newDevice(id, key, a.newest), name)
 	return a.newest
+}
+
+func newDevice(account protocol.AccountID, key protocol.PublicKey, older protocol.DeviceID) device {
+	return device{key: key, account: account, older: older, cap: protocol.MaxAmount, demand: firstDemand}
 }
 
 func (l *Ledger) setLimit(a allowedAction) protocol.Result {
@@ -202,7 +211,7 @@ func (l *Ledger) setLimit(a allowedAction) protocol.Result {
 func (l *Ledger) setLimits(a allowedAction) protocol.Result {
 	limits := l.limits
 	for _, row := range a.Limits {
-		if row.Account == protocol.Reserve || row.Account >= l.accounts.len {
+		if row.Account == protocol.Reserve || !l.hasAccount(row.Account) {
 			return protocol.Result{Code: protocol.UnknownAccount}
 		}
 		if l.accounts.at(row.Account).closed && row.Limit > 0 {
@@ -262,5 +271,8 @@ func (l *Ledger) changeCommittee(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.BadCommittee}
 	}
 	l.block.Committee, l.block.lossAccepted = a.Committee, len(a.Archives) > 0
+	if l.block.lossAccepted && a.Plan != nil && l.Rules() >= 2 {
+		l.skipLostNumbers()
+	}
 	return protocol.Result{}
 }

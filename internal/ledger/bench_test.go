@@ -38,7 +38,10 @@ func applyBurst(b *testing.B, before, levy p.Levy) {
 		burst = append(burst, d.request(0))
 	}
 	w.openMany(accounts, 0)
-	w.order(p.Action{Kind: p.SetLevy, Levy: levy, AtOnce: true})
+	w.order(p.Action{Kind: p.SetLevy, Levy: levy})
+	if levy.Monthly > 0 {
+		w.order(p.Action{Kind: p.ChargeDues, Amount: levy.Monthly})
+	}
 	verified := verify(b, burst)
 	for b.Loop() {
 		l := w.Clone()

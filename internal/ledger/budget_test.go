@@ -3,12 +3,14 @@ package ledger_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -148,6 +150,25 @@ func TestALogThatIsOverTheBudgetIsOnlyDelayed(t *testing.T) {
 		}
 	}
 	require.Positive(t, delays)
+}
+
+// workloads/corners/long-logs.json has logs of up to 300,000 spends, and allows three minutes for them.
+func TestALogOfAHundredThousandRealSpendsIsConfirmedAtOnce(t *testing.T) {
+	if knownbug.Shown(t, 1000, "over_budget") {
+		return
+	}
+	w := newWorld(t)
+	ada, shop := w.open(2000_00, 1), w.open(0, 0)
+	d := ada.phones[0]
+	d.sync(2000_00)
+	entries := slices.Repeat([]p.Entry{{To: shop.id, Amount: 1, Ref: "till-12345-eKq3x9TbwB7K/0.01"}}, p.MaxSegmentEntries)
+	for first, head := uint64(1), d.Segment(1, 0).Prev; first <= 100_000; first += p.MaxSegmentEntries {
+		segment := p.NewSegment(d.Device, first, head, entries)
+		head = segment.HeadAt(segment.Last())
+		if code := w.apply(p.SignSync(coop.Ledger, d.Key, segment, head, p.Request{})).Code; code != p.OK {
+			t.Fatalf("the spends from %d on got %s", first, code)
+		}
+	}
 }
 
 // A member's orders are bounded by their number, so they must not be large.

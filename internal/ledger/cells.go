@@ -250,7 +250,7 @@ func (l *Ledger) isDone(kind protocol.ActionKind, name, terms protocol.ShortHash
 // mayBeLastMonths reports whether a charge that is named for a month could be a second try at one that was named for the month before.
 func (l *Ledger) mayBeLastMonths(a *protocol.Action) bool {
 	month, err := time.Parse(protocol.MonthName, a.Ref)
-	if a.Kind != protocol.SetLevy || err != nil {
+	if a.Kind != protocol.SetLevy && a.Kind != protocol.ChargeDues || err != nil {
 		return false
 	}
 	earlier := *a
@@ -295,7 +295,7 @@ func (l *Ledger) carryOut(o *protocol.Order, by Signer) (result protocol.Result)
 		return protocol.Result{Code: protocol.Superseded}
 	case by != Signer{} && a.Kind == protocol.ReplaceRecovery && l.isContested(a.Account):
 		result.Code = protocol.KeyContested
-	case used: // A repeat of the dues changes none, but it is the stewards' last word, and so voids an earlier order for them.
+	case used: // Only under version 1. A repeat of the dues changes none, but it is the stewards' last word, and so voids an earlier order for them.
 		result.Code = protocol.Repeated
 	default:
 		result = l.act(a, by == Signer{})

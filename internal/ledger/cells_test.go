@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -112,7 +111,7 @@ func TestARefusalVoidsAnEarlierTry(t *testing.T) {
 	equal(t, w.order(add, ada.recovery).Code, p.TooManyDevices)
 	equal(t, w.order(pay).Code, p.NoFunds)
 	w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: ada.phones[0].Device})
-	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 10}, AtOnce: true})
+	w.order(p.Action{Kind: p.ChargeDues, Amount: 10})
 	w.apply()
 	equal(t, w.apply(firstAdd).Code, p.Superseded)
 	equal(t, w.apply(firstPay).Code, p.Superseded)
@@ -153,7 +152,7 @@ func TestWhatHasANameIsDoneOnceForEver(t *testing.T) {
 		return p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: name, Recovery: fixture.Public("paper")}}}
 	}
 	named := [][2]p.Action{
-		{{Kind: p.SetLevy, Levy: p.Levy{Monthly: 100}, AtOnce: true, Ref: "may"}, {Kind: p.SetLevy, Levy: p.Levy{Monthly: 101}, AtOnce: true, Ref: "may"}},
+		{{Kind: p.ChargeDues, Amount: 100, Ref: "may"}, {Kind: p.ChargeDues, Amount: 101, Ref: "may"}},
 		{{Kind: p.PayOut, To: ada.id, Amount: 5, Ref: "rent"}, {Kind: p.PayOut, To: ada.id, Amount: 6, Ref: "rent"}},
 		{{Kind: p.WriteOff, Account: gone.id, Amount: 5, Ref: "debt"}, {Kind: p.WriteOff, Account: gone.id, Amount: 6, Ref: "debt"}},
 		{opening("Bo"), opening("Cy")},
@@ -182,10 +181,12 @@ func TestWhatHasANameIsDoneOnceForEver(t *testing.T) {
 	}
 
 	w.order(p.Action{Kind: p.SetLevy})
-	equal(t, w.order(named[0][0], coop.Stewards[0]).Code, p.NotAllowed) // One steward cannot put the old dues back.
+	equal(t, w.order(named[0][0], coop.Stewards[0]).Code, p.Repeated)
+	equal(t, fixture.Must(w.Overview(w.Height())).Levy, p.Levy{}) // One steward cannot put the old dues back.
 }
 
 func TestDuesUnderAUsedNameChangeNoRate(t *testing.T) {
+	underVersion1(t)
 	w := newWorld(t)
 	ada := w.open(1000, 0)
 	dues, later := p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5, Share: 100}, AtOnce: true, Ref: "may"}, p.Levy{Monthly: 8, Share: 200}
@@ -206,7 +207,7 @@ func TestDuesUnderAUsedNameChangeNoRate(t *testing.T) {
 func TestASecondTryAfterTheMonthHasTurnedChargesNothing(t *testing.T) {
 	w := newWorld(t)
 	charge := func(ref string) p.Code {
-		return w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}, AtOnce: true, Ref: ref}).Code
+		return w.order(p.Action{Kind: p.ChargeDues, Amount: 5, Ref: ref}).Code
 	}
 	equal(t, charge("2027-12"), p.OK)
 	w.wait(14*day - 2)
@@ -337,7 +338,7 @@ func TestAnOrderFromBeforeAnAcceptedLossDoesNotTakeAnotherMembersAccount(t *test
 func TestAChargeThatWasRefusedAsLastMonthsIsNotMadeByAnEarlierTry(t *testing.T) {
 	w := newWorld(t)
 	charge := func(ref string) p.Action {
-		return p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}, AtOnce: true, Ref: ref}
+		return p.Action{Kind: p.ChargeDues, Amount: 5, Ref: ref}
 	}
 	equal(t, w.order(charge("2027-12")).Code, p.OK)
 	w.wait(13 * day)
@@ -369,7 +370,7 @@ func TestTheVerdictOnAPostdatedProposalCrossesTheWire(t *testing.T) {
 }
 
 func acceptLoss() []byte {
-	return coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: []int{0, 1, 2}}, 0)
+	return coop.Order(p.Action{Kind: p.Recover, Committee: nextCommittee(), Archives: []int{0, 1, 2}}, 0)
 }
 
 // The lost blocks had a handover, so the order names the very epoch that the accepted loss begins. A recovery's block has
@@ -437,10 +438,11 @@ func orderFromALostEpoch(t *testing.T, firstStep p.Period, lostHandover, recover
 
 // The lost handover was itself a recovery, so it had the height and the time of the one that takes its place.
 func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) {
+	underVersion1(t) // which lets a draft with no network name a newcomer
 	recovered := func(archives []int, outage p.Period) (w *world, handover p.Point, newcomer *household) {
 		w = newWorld(t)
 		w.open(1000, 0)
-		equal(t, w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: archives}, 0)).Code, p.OK)
+		equal(t, w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: nextCommittee(), Archives: archives}, 0)).Code, p.OK)
 		handover = w.Point()
 		w.now = w.now.Add(outage)
 		w.apply()
@@ -460,10 +462,12 @@ func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) 
 }
 
 func TestTwoRecoveriesFromOneBlockDifferThoughTheyAskTheSame(t *testing.T) {
+	underVersion1(t)                                                      // which lets a draft with no network name a newcomer
 	draftFromALostRecovery(t, acceptLoss(), acceptLoss(), p.MaxOrderLife) // which hides its date, so that only the epoch's id tells
 }
 
 func TestADraftFromALostRecoveryIsVoidIfThatVeryRecoveryIsMadeAgain(t *testing.T) {
+	underVersion1(t) // which lets a draft with no network name a newcomer
 	again := acceptLoss()
 	draftFromALostRecovery(t, again, again, p.DraftLife)
 }
@@ -528,6 +532,10 @@ func TestALostDirectOrderIsVoidForAnAccountThatWasOpenedJustBeforeTheLedgerResum
 }
 
 func TestOrdersOfEveryLifeCanBeGivenAfterALossAtOnceAndWeeksLater(t *testing.T) {
+	underEachVersion(t, ordersOfEveryLifeAfterALoss)
+}
+
+func ordersOfEveryLifeAfterALoss(t *testing.T) {
 	w := newWorld(t)
 	ada := w.open(1000, 0)
 	equal(t, w.apply(acceptLoss()).Code, p.OK)
@@ -541,7 +549,11 @@ func TestOrdersOfEveryLifeCanBeGivenAfterALossAtOnceAndWeeksLater(t *testing.T) 
 			equal(t, w.apply(coop.OrderAfter(w.Point(), p.Action{Kind: p.Pause, Account: ada.id}, w.now.Add(life), ada.recovery)).Code, p.OK)
 		}
 		draft := offline(handover, p.Action{Kind: p.SetLimit, Account: w.open(1000, 0).id}, w.now.Add(p.DraftLife))
-		equal(t, w.apply(draft).Code, p.OK)
+		want := p.Superseded
+		if w.Rules() == 1 { // which lets a draft with no network name a newcomer
+			want = p.OK
+		}
+		equal(t, w.apply(draft).Code, want)
 	}
 }
 
@@ -588,6 +600,7 @@ func draftFromALostRecovery(t *testing.T, first, second []byte, life p.Period) {
 
 // A liar holds back one order for the dues. It strips the stewards' next of all signatures but one, which is enough to be told that it is a repeat.
 func TestTheStewardsRepeatOfTheDuesVoidsAnEarlierOrderThoughOneStewardsCopyCameFirst(t *testing.T) {
+	underVersion1(t)
 	w := newWorld(t)
 	dues := p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 3}, AtOnce: true, Ref: "dues"}
 	equal(t, w.order(dues).Code, p.OK)
@@ -601,23 +614,46 @@ func TestTheStewardsRepeatOfTheDuesVoidsAnEarlierOrderThoughOneStewardsCopyCameF
 	equal(t, w.apply(copyOf(again, coop.Stewards...)).Code, p.Repeated)
 }
 
-// To the ledger, this correction is just like the mistake that the test above must void.
 func TestARepeatOfTheDuesLeavesACorrectionThatWaits(t *testing.T) {
-	if knownbug.Shown(t, 859, "the correction got superseded") {
-		return
-	}
 	w := newWorld(t)
-	dues := p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}, AtOnce: true, Ref: "dues"}
-	equal(t, w.order(dues).Code, p.OK)
+	ada, charge := w.open(1000, 0), p.Action{Kind: p.ChargeDues, Amount: 5, Ref: "dues"}
 	correction := w.held(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 3}})
-	equal(t, w.order(dues).Code, p.Repeated)
-	if code := w.apply(correction).Code; code != p.OK {
-		t.Errorf("the correction got %s", string(code))
+	equal(t, w.order(charge).Code, p.OK)
+	equal(t, w.order(charge).Code, p.Repeated)
+	equal(t, w.apply(correction).Code, p.OK)
+	equal(t, w.order(charge).Code, p.Repeated)
+	equal(t, fixture.Must(w.Overview(w.Height())).Levy, p.Levy{Monthly: 3})
+	equal(t, w.view(ada.id).Balance, -5)
+}
+
+func TestSettingTheSameRatesAgainVoidsAMistakeButNoChargeThatWaits(t *testing.T) {
+	w, rates := newWorld(t), p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 3}}
+	equal(t, w.order(rates).Code, p.OK)
+	mistake, charge := w.held(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 300}}), w.held(p.Action{Kind: p.ChargeDues, Amount: 3, Ref: "may"})
+	equal(t, w.order(rates).Code, p.OK)
+	equal(t, w.apply(mistake).Code, p.Superseded)
+	equal(t, w.apply(charge).Code, p.OK)
+
+	rates.AtOnce = true
+	_, err := coop.Verifier.Verify(w.held(rates))
+	fixture.WantCode(t, err, p.NotAllowed)
+}
+
+func TestAMonthThatWasChargedUnderVersion1IsNotChargedAgain(t *testing.T) {
+	later := coop.Verifier
+	underVersion1(t)
+	w := newWorld(t)
+	equal(t, w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}, AtOnce: true, Ref: "2027-12"}).Code, p.OK)
+	equal(t, w.order(p.Action{Kind: p.ChangeCommittee, Committee: fixture.Committee(1, 4)}).Code, p.OK)
+	coop.Verifier.Rules = later.Rules
+	for ref, want := range map[string]p.Code{"2027-12": p.NameUsed, "2028-01": p.NameUsed, "arrears": p.OK} {
+		equal(t, w.order(p.Action{Kind: p.ChargeDues, Amount: 5, Ref: ref}).Code, want)
 	}
 }
 
 // A liar puts one steward's copy of a repeat before, between and after the stewards' own.
 func TestAStrippedRepeatOfTheDuesChargesNothingAndUndoesNothing(t *testing.T) {
+	underVersion1(t)
 	for _, overtaken := range []bool{false, true} {
 		w := newWorld(t)
 		ada := w.open(1000, 0)

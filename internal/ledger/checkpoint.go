@@ -10,7 +10,7 @@ import (
 )
 
 // CheckpointVersion goes up whenever walk lists anything else. A node replays its archive rather than read another version.
-const CheckpointVersion = 1
+const CheckpointVersion = 2
 
 // ErrGarbled is what Restore wraps if it can read the bytes, but they are not a checkpoint in this build's format.
 var ErrGarbled = errors.New("it is garbled")
@@ -62,17 +62,21 @@ func (s *state) walk(st *stream) {
 	c.Flags(&s.levy.newRate)
 	s.trade.walk(c)
 	c.Fixed(s.outcome[:])
+	s.ceilings.walk(c)
+	codec.Signed(c, &s.vacantAccounts)
+	codec.Signed(c, &s.vacantDevices)
 
 	walkList(st, &s.bylaws, protocol.WalkBylaws)
 	for i := range s.bylaws {
 		c.Fail(s.bylaws[i].Supported())
 	}
 	walkList(st, &s.epochIDs, func(id *protocol.ShortHash, c *codec.Codec) { c.Fixed(id[:]) })
-	walkTable(st, &s.accounts, (*account).walk)
-	walkTable(st, &s.balances, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
-	walkTable(st, &s.accountNames, walkText)
-	walkTable(st, &s.devices, (*device).walk)
-	walkTable(st, &s.deviceNames, walkText)
+	c.Require(int(s.vacantAccounts)+int(s.vacantDevices) <= (len(s.bylaws)-1)*(foundingAccounts+foundingDevices), "more numbers are vacant than its epochs had")
+	walkSparse(st, &s.accounts, s.vacantAccounts, s.hasAccountRow, (*account).walk)
+	walkSparse(st, &s.balances, s.vacantAccounts, s.hasAccountRow, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
+	walkSparse(st, &s.accountNames, s.vacantAccounts, s.hasAccountRow, walkText)
+	walkSparse(st, &s.devices, s.vacantDevices, s.hasDeviceRow, (*device).walk)
+	walkSparse(st, &s.deviceNames, s.vacantDevices, s.hasDeviceRow, walkText)
 	walkList(st, &s.undated, func(id *protocol.DeviceID, c *codec.Codec) { codec.Signed(c, id) })
 	walkTable(st, &s.recent, (*recentSpends).walk)
 	walkTable(st, &s.waitingHeads, func(heads *[]waitingHead, _ *codec.Codec) {
@@ -91,7 +95,7 @@ func (s *state) walk(st *stream) {
 func (t *trade) walk(c *codec.Codec) {
 	codec.Signed(c, &t.month)
 	codec.Signed(c, &t.spends)
-	codec.Signed(c, &t.amount)
+	codec.Signed(c, &t.amount, &t.Sales, &t.Refunds, &t.Dues, &t.PaidOut, &t.WrittenOff, &t.MadeGood)
 }
 
 func (a *account) walk(c *codec.Codec) {
@@ -100,7 +104,7 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.sales.rate)
 	c.Fixed(a.recovery[:])
 	c.Fixed(a.origin[:])
-	codec.Signed(c, &a.invitedUntil)
+	codec.Signed(c, &a.invitedUntil, &a.openedAt)
 	codec.Signed(c, &a.opened)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments)
@@ -110,7 +114,7 @@ func (a *account) walk(c *codec.Codec) {
 func (m *metClaim) walk(c *codec.Codec) {
 	codec.Signed(c, &m.Device)
 	codec.Signed(c, &m.Seq)
-	codec.Signed(c, &m.payee)
+	codec.Signed(c, &m.payee, &m.from)
 	codec.Signed(c, &m.amount)
 	c.Fixed(m.sale[:])
 }
@@ -131,7 +135,9 @@ func (d *device) walk(c *codec.Codec) {
 	codec.Signed(c, &d.budget.used[ofSyncs], &d.budget.used[ofHandIns])
 	codec.Signed(c, &d.budget.at)
 	codec.Signed(c, &d.offence)
-	c.Flags(&d.lost, &d.receiveOnly, &d.resting)
+	if c.Flags(&d.lost, &d.receiveOnly, &d.resting); d.lost {
+		codec.Signed(c, &d.turnEnds)
+	}
 }
 
 func (r *recentSpends) walk(c *codec.Codec) {
@@ -157,11 +163,10 @@ func (s *state) linksHold() bool {
 	ok := len(s.bylaws) == int(s.epoch)+1 && len(s.epochIDs) == len(s.bylaws) && s.rolls.len > 0 &&
 		s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
 		s.devices.len > 0 && s.deviceNames.len == s.devices.len
-	for id := range s.accounts.len {
-		ok = ok && s.accounts.at(id).newest < s.devices.len
+	for _, a := range s.accounts.stored {
+		ok = ok && a.newest < s.devices.len
 	}
-	for id := range s.devices.len {
-		d := s.devices.at(id)
+	for id, d := range s.devices.stored {
 		ok = ok && d.older < max(id, 1) && d.account < s.accounts.len && int(d.offence) < len(offences) && d.recent < s.recent.len &&
 			d.waitingRow < s.waitingHeads.len && d.epoch <= s.epoch
 	}
@@ -228,6 +233,43 @@ func walkTable[I ~uint32, T any](st *stream, t *table[I, T], walk func(*T, *code
 		st.next()
 	}
 }
+
+// walkSparse is walkTable for one in which some rows are vacant. Each run of rows that are kept follows the number that are not.
+// Only a writer asks which they are.
+func walkSparse[I ~uint32, T any](st *stream, t *table[I, T], vacant I, kept func(I) bool, walk func(*T, *codec.Codec)) {
+	if vacant == 0 {
+		walkTable(st, t, walk)
+		return
+	}
+	n := t.len
+	codec.Signed(st.Codec, &n)
+	for i := I(0); i < n && st.Err() == nil; {
+		var gap, run I
+		for !st.Reading() && i+gap < n && !kept(i+gap) {
+			gap++
+		}
+		for !st.Reading() && i+gap+run < n && kept(i+gap+run) {
+			run++
+		}
+		codec.Signed(st.Codec, &gap, &run)
+		if st.Require(gap <= min(vacant, n-i) && run <= n-i-gap && gap+run > 0, "a table's runs do not add up"); st.Reading() && st.Err() == nil {
+			t.skipTo(i + gap)
+		}
+		for i, vacant = i+gap, vacant-gap; run > 0 && st.Err() == nil; i, run = i+1, run-1 {
+			if st.Reading() {
+				t.add(*new(T))
+			}
+			walk(t.at(i), st.Codec)
+			st.next()
+		}
+	}
+}
+
+func (s *state) hasAccountRow(id protocol.AccountID) bool {
+	return s.balance(id) != 0 || !s.accounts.isBlank(id) && *s.accounts.at(id) != account{}
+}
+
+func (s *state) hasDeviceRow(id protocol.DeviceID) bool { return id == 0 || s.hasDevice(id) }
 
 func walkList[T any](st *stream, list *[]T, walk func(*T, *codec.Codec)) {
 	n := len(*list)

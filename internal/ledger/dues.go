@@ -53,14 +53,14 @@ func (l *Ledger) tally(id protocol.AccountID, paid protocol.Amount) {
 
 // bringRate ends an account's sales at an earlier rate. It must come before any sale at the present one.
 func (l *Ledger) bringRate(id protocol.AccountID) {
-	if id != protocol.Reserve && l.accounts.at(id).sales.rate != l.levy.Share {
+	if a := l.accounts.at(id); id != protocol.Reserve && a.sales.rate != l.levy.Share && !a.isVacant() {
 		l.tally(id, 0)
 	}
 }
 
 func (l *levy) monthlyOwed(id protocol.AccountID, a *account) protocol.Amount {
 	switch {
-	case id == protocol.Reserve:
+	case id == protocol.Reserve, a.isVacant():
 		return 0
 	case a.closed:
 		return a.chargedAtClose - a.monthlyPaid
@@ -78,6 +78,11 @@ func (l *Ledger) setLevy(a allowedAction) {
 	if a.AtOnce {
 		l.levy.charged += a.Levy.Monthly
 	}
+	l.levy.round = 1
+}
+
+func (l *Ledger) chargeDues(a allowedAction) {
+	l.levy.charged += a.Amount
 	l.levy.round = 1
 }
 
@@ -100,13 +105,18 @@ func (l *Ledger) goRound() {
 	if l.levy.round == 0 {
 		return
 	}
-	for end := min(l.levy.round+roundStep, l.accounts.len); l.levy.round < end; l.levy.round++ {
-		l.bringRate(l.levy.round)
-		l.drainAndRepay(l.levy.round)
+	visited := 0
+	for id := range l.accountsFrom(l.levy.round) {
+		if visited++; visited > roundStep {
+			l.levy.round = id
+			return
+		}
+		if l.hasAccount(id) {
+			l.bringRate(id)
+			l.drainAndRepay(id)
+		}
 	}
-	if l.levy.round >= l.accounts.len {
-		l.levy.round, l.levy.newRate = 0, false
-	}
+	l.levy.round, l.levy.newRate = 0, false
 }
 
 // collectDues takes as much of what an account owes as it can spare. The rest stays owed.
@@ -131,5 +141,6 @@ func (l *Ledger) transfer(p protocol.Posting) {
 	l.credit(p.Account, -p.Amount)
 	l.credit(p.To, p.Amount)
 	l.assert(p.Account)
+	l.trade.addTransfer(&p)
 	l.post(p)
 }

@@ -22,7 +22,8 @@ func TestDuesAreCollectedAFewAccountsABlockAndThenTheLedgerIsIdle(t *testing.T) 
 	const accounts = 2000
 	w := newWorld(t)
 	w.openMany(accounts, 100)
-	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 7}, AtOnce: true})
+	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 7}})
+	w.order(p.Action{Kind: p.ChargeDues, Amount: 7})
 	equal(t, fixture.Must(w.Overview(w.Height())).DuesOwed, 7*accounts)
 	lines := 0
 	for range 8 {
@@ -92,7 +93,8 @@ func TestManyLimitsAreSetWhollyOrNotAtAll(t *testing.T) {
 func BenchmarkDuesRound(b *testing.B) {
 	w := newWorld(b)
 	w.openMany(300_000, 100)
-	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 7}, AtOnce: true})
+	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 7}})
+	w.order(p.Action{Kind: p.ChargeDues, Amount: 7})
 	var longest time.Duration
 	for b.Loop() {
 		for l, more := w.Clone(), true; more; {

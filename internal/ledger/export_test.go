@@ -41,3 +41,8 @@ func (l *Ledger) KeepBalances(n uint64) {
 	l.past = newPast()
 	l.past.balances.size = n
 }
+
+// LowerCeilings lets a test use up an epoch's numbers.
+func (l *Ledger) LowerCeilings(accounts protocol.AccountID, devices protocol.DeviceID) {
+	l.ceilings = ceilings{accounts, devices}
+}

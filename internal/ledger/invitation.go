@@ -14,7 +14,7 @@ func (l *Ledger) invite(id protocol.AccountID, byStewards bool) {
 // voidInvitations makes the open invitations expire, or only the clerk's, when somebody who may have seen them leaves office.
 // The ledger cannot tell which steward has seen which, since a drafter need not sign.
 func (l *Ledger) voidInvitations(onlyClerks bool) {
-	for id := range l.accounts.len {
+	for id := range l.accountsFrom(protocol.Reserve) {
 		if a := l.accounts.at(id); a.invitedUntil > l.now && (a.clerkInvited || !onlyClerks) {
 			l.editAccount(id).invitedUntil = l.now
 		}
@@ -47,7 +47,7 @@ func (l *Ledger) acceptInvitation(a allowedAction) protocol.Result {
 	if !invited {
 		return protocol.Result{Code: protocol.NotAllowed}
 	}
-	if l.devices.len > maxRows {
+	if !l.hasNumbersFor(0, 1) {
 		return protocol.Result{Code: protocol.LedgerFull}
 	}
 	for id := range l.devicesOf(a.Account) {

@@ -8,8 +8,8 @@ import (
 
 // This file closes accounts, and has the orders that spend the cooperative's money. None of them touches escrow.
 
-// closeAccount is a suspension that also takes away the limit, and stops the monthly dues. So the account's grants
-// drain as usual, and payments to it are credited as usual.
+// closeAccount is a suspension that also takes away the limit, and stops the monthly dues. Each device gives its grant
+// back at its next sync, and payments to the account are credited as usual.
 func (l *Ledger) closeAccount(order allowedAction) {
 	// Dues and the advance come first, while the limit can pay for them.
 	l.drainAndRepay(order.Account)
@@ -20,6 +20,12 @@ func (l *Ledger) closeAccount(order allowedAction) {
 	}
 	a.closed, a.suspended, a.setLimit = true, true, 0
 	l.drainAndRepay(order.Account)
+}
+
+// mustSurrender reports whether a device has a grant that its account's closing calls back.
+// Version 1 of the rules calls back only one that has expired.
+func (l *Ledger) mustSurrender(d *device) bool {
+	return l.accounts.at(d.account).closed && (l.grantOf(d) >= held || l.Rules() >= 2 && l.grantOf(d) == live)
 }
 
 // reinstate ends a suspension. It also reopens a closed account, which owes nothing for the months between.
@@ -41,16 +47,16 @@ func (s *state) funds() protocol.Amount {
 	return fundsOf(s.accounts.at(protocol.Reserve), s.balance(protocol.Reserve), s.lent)
 }
 
-// payOut pays from the cooperative's funds, or from what a closed account has left over.
+// payOut pays from the cooperative's funds, from what a closed account has left over, or from what a vacant number holds.
 func (l *Ledger) payOut(a allowedAction) protocol.Result {
 	from, funds := l.accounts.at(a.Account), l.funds()
 	if a.Account != protocol.Reserve {
 		funds = l.spare(a.Account) - l.duesOwed(a.Account)
 	}
 	switch {
-	case a.To >= l.accounts.len || a.To == a.Account:
+	case !l.hasAccount(a.To) || a.To == a.Account:
 		return protocol.Result{Code: protocol.UnknownAccount}
-	case a.Account != protocol.Reserve && !from.closed:
+	case a.Account != protocol.Reserve && !from.closed && !from.isVacant():
 		return protocol.Result{Code: protocol.NotClosed}
 	case a.Amount > funds:
 		return protocol.Result{Code: protocol.NoFunds}
@@ -88,11 +94,12 @@ type claim struct {
 	payee protocol.AccountID
 }
 
-// A metClaim is one that the cooperative has made good. It is kept for ever, so that it is met only once.
+// A metClaim is one that has been made good. It is kept for ever, so that it is met only once.
 type metClaim struct {
 	claim
 	amount protocol.Amount
 	sale   protocol.ShortHash // or zero for any under that number
+	from   protocol.AccountID // the reserve, or the payer
 }
 
 func (l *Ledger) indexClaim(c metClaim) {
@@ -104,33 +111,39 @@ func (l *Ledger) indexClaim(c metClaim) {
 
 func (c claim) ref() string { return fmt.Sprintf("%d:%d", c.Device, c.Seq) }
 
-// makeGood has the cooperative pay a payee for a spend of a barred device, or one that waits.
+// makeGood has the cooperative, or the device's own account, pay a payee for a spend of a barred device, or one that waits.
+// Its own account can also pay for any spend of a lost device, since that may lie behind a gap for ever.
 //
 // The ledger does not know whom a confirmed entry paid. So the stewards look that up in the history, and their
 // order says whether another spend had taken the number. If the log has passed it since, they must look again.
 func (l *Ledger) makeGood(a allowedAction) protocol.Result {
-	if !l.hasDevice(a.Spend.Device) {
+	from, funds := protocol.Reserve, l.funds()
+	if a.Kind == protocol.ChargePayer {
+		from, funds = a.Account, l.spare(a.Account)
+	}
+	if !l.hasDevice(a.Spend.Device) || from != protocol.Reserve && !l.belongs(a.Spend.Device, from) {
 		return protocol.Result{Code: protocol.UnknownDevice}
 	}
 	d, c := l.devices.at(a.Spend.Device), claim{a.Spend, a.To}
 	_, met := l.madeGood[c.Device][c]
+	unknown := c.Seq > l.lastKnown(d) && (!d.lost || from == protocol.Reserve)
 	switch passed := c.Seq <= d.tip; {
-	case a.To >= l.accounts.len || a.To == protocol.Reserve:
+	case !l.hasAccount(a.To) || a.To == protocol.Reserve:
 		return protocol.Result{Code: protocol.UnknownAccount}
 	case passed && !a.Displaced:
 		return protocol.Result{Code: protocol.AlreadyConfirmed}
-	case met, a.To == d.account, c.Seq == 0, d.barredAt == 0 && (passed || c.Seq > l.lastKnown(d)):
+	case met, a.To == d.account, c.Seq == 0, d.barredAt == 0 && (passed || unknown):
 		return protocol.Result{Code: protocol.NotOwed}
-	case a.Amount > l.funds():
+	case a.Amount > funds:
 		return protocol.Result{Code: protocol.NoFunds}
 	}
-	l.claims.add(metClaim{c, a.Amount, a.Sale})
-	l.indexClaim(metClaim{c, a.Amount, a.Sale})
-	l.transfer(protocol.Posting{Kind: protocol.MovedByMakingGood, Account: protocol.Reserve, To: a.To, Amount: a.Amount, Ref: c.ref()})
+	l.claims.add(metClaim{c, a.Amount, a.Sale, from})
+	l.indexClaim(metClaim{c, a.Amount, a.Sale, from})
+	l.transfer(protocol.Posting{Kind: protocol.MovedByMakingGood, Account: from, To: a.To, Amount: a.Amount, Ref: c.ref()})
 	return protocol.Result{}
 }
 
-// recoup returns to the cooperative what it paid for spends that have just been confirmed after all, so that no
+// recoup returns what was made good for spends that have just been confirmed after all, so that no
 // payee is paid twice. The money has only now come in, so it is free.
 func (l *Ledger) recoup(run *protocol.Segment) {
 	// Only a device that is barred has two sales under one number. For any other, a false hash must not pay twice.
@@ -138,7 +151,7 @@ func (l *Ledger) recoup(run *protocol.Segment) {
 	for seq, e := range run.All() {
 		c := l.madeGood[run.Device][claim{protocol.SpendID{Device: run.Device, Seq: seq}, e.To}]
 		if amount := min(c.amount, e.Amount); amount > 0 && (!barred || c.sale == protocol.ShortHash{} || c.sale == e.ShortHash()) {
-			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: e.To, To: protocol.Reserve, Amount: amount, Ref: c.ref()})
+			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: e.To, To: c.from, Amount: amount, Ref: c.ref()})
 		}
 	}
 }

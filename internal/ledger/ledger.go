@@ -49,6 +49,9 @@ func New(charter *protocol.Charter) *Ledger {
 	s.recent.add(recentSpends{}) // and so do these rows
 	s.waitingHeads.add(nil)
 	s.beginRoll(id)
+	if s.Rules() >= 2 {
+		s.ceilings = ceilings{foundingAccounts, foundingDevices}
+	}
 	return s.open()
 }
 
@@ -279,6 +282,7 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 		}
 		l.epoch, l.bylaws = l.epoch+1, append(slices.Clip(l.bylaws), a.Committee.Bylaws)
 		l.epochIDs = append(slices.Clip(l.epochIDs), l.outcome.ShortHash())
+		l.raiseCeilings()
 		if a.lossAccepted { // in the new epoch, which is after every block that was lost
 			l.mark(lossSetting.of())
 		}

@@ -118,7 +118,7 @@ func newModel(t *testing.T, devices int, b budget) *model {
 		commands: map[string]*p.Verified{}, seen: map[scene]step{}, broken: map[string]string{},
 	}
 	m.orders = verify(t, [][]byte{
-		coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 1}, AtOnce: true}, w.now+1000),
+		coop.OrderAfter(w.Point(), p.Action{Kind: p.ChargeDues, Amount: 1}, w.now+1000),
 		coop.OrderAfter(w.Point(), p.Action{Kind: p.CloseAccount, Account: ada.id}, w.now+1000),
 	})
 	w.order(p.Action{Kind: p.CloseAccount, Account: shop.id}) // so it pays no dues, and must still be paid

@@ -4,7 +4,7 @@ import "ferrowmere.coop/tallyline/protocol"
 
 // OwnName answers a QueryName.
 func (l *Ledger) OwnName(q *protocol.Query) (protocol.Names, error) {
-	if q.Account >= l.accounts.len {
+	if !l.hasAccount(q.Account) {
 		return nil, protocol.UnknownAccount.Err()
 	}
 	return protocol.Names{q.Account: *l.accountNames.at(q.Account)}, nil
@@ -17,13 +17,14 @@ func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 	if err != nil || view.Statement == nil || view.Rush {
 		return err
 	}
-	view.Names = protocol.Names{}
-	for _, line := range view.Statement.Entries {
+	view.Names = make(protocol.Names, len(view.Statement.Entries))
+	for i := range view.Statement.Entries {
+		line := &view.Statement.Entries[i]
 		other := line.From
 		if other == q.Account {
 			other = line.To
 		}
-		if other < b.accounts.len && line.Height > b.account(other).opened { // a payment from before then bounced, and tells no name
+		if other < b.accounts.len && !b.account(other).isVacant() && line.Height > b.account(other).opened { // a payment from before then bounced, and tells no name
 			view.Names[other] = *b.accountNames.at(other)
 		}
 	}

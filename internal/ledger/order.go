@@ -66,6 +66,9 @@ func (l *Ledger) order(id protocol.Hash, o *protocol.Order, size int) (result pr
 	} else {
 		result = l.carryOut(o, by)
 	}
+	if o.Action.Kind == protocol.ReportLost && by.Device != 0 && result.Code == protocol.OK && l.Rules() >= 2 {
+		l.editDevice(by.Device).turnEnds = l.now // It has retired, and gave up its turn before it signed.
+	}
 	done := doneOrder{id, o.Expires, result.Code, result.Account, result.Device, by}
 	if by.officer != (protocol.ShortHash{}) { // It may be large, so it keeps its place in the quota for a second a byte.
 		done.expires = max(done.expires, l.now.Add(protocol.Period(size)*1000))

@@ -67,9 +67,11 @@ func (r *ring[T]) hasAllAfter(number uint64) bool { return r.count-number <= r.s
 // versions holds what the rows of one table were before each block that changed them.
 type versions[I ~uint32, T any] struct {
 	ring[version[T]]
-	newest []uint64 // for each row, the number of its last version, or 0
-	began  uint64   // the count when this block began
+	newest []*[newestPage]uint64 // for each row, the number of its last version, or 0; nil where no row has one
+	began  uint64                // the count when this block began
 }
+
+const newestPage = 1024
 
 type version[T any] struct {
 	row     T
@@ -80,13 +82,17 @@ func (v *versions[I, T]) begin() { v.began = v.count }
 
 // edit returns a row to change, and saves it first unless this block has done so already.
 func (v *versions[I, T]) edit(t *table[I, T], id I) *T {
-	if int(id) >= len(v.newest) {
-		v.newest = append(v.newest, make([]uint64, int(t.len)-len(v.newest))...)
+	page := int(id / newestPage)
+	if page >= len(v.newest) {
+		v.newest = append(v.newest, make([]*[newestPage]uint64, page+1-len(v.newest))...)
 	}
-	row := t.edit(id)
-	if earlier := v.newest[id]; earlier <= v.began {
-		v.add(version[T]{*row, earlier})
-		v.newest[id] = v.count
+	if v.newest[page] == nil {
+		v.newest[page] = new([newestPage]uint64)
+	}
+	row, newest := t.edit(id), &v.newest[page][id%newestPage]
+	if *newest <= v.began {
+		v.add(version[T]{*row, *newest})
+		*newest = v.count
 	}
 	return row
 }
@@ -98,8 +104,8 @@ func (v *versions[I, T]) at(t *table[I, T], id I, count uint64, busy map[I]*T) *
 		return row
 	}
 	row, steps := t.at(id), 0
-	if int(id) < len(v.newest) {
-		for n := v.newest[id]; n > count; n = v.item(n).earlier {
+	if page := int(id / newestPage); page < len(v.newest) && v.newest[page] != nil {
+		for n := v.newest[page][id%newestPage]; n > count; n = v.item(n).earlier {
 			row, steps = &v.item(n).row, steps+1
 		}
 	}
@@ -110,7 +116,7 @@ func (v *versions[I, T]) at(t *table[I, T], id I, count uint64, busy map[I]*T) *
 }
 
 // editAccount, editDevice and credit are the only ways to change a row. Names have no versions, because they never
-// change. To change one, first give its table versions here, or honest nodes will differ about an earlier height.
+// change once they are given. To change one, first give its table versions here, or honest nodes will differ about an earlier height.
 
 func (l *Ledger) editAccount(id protocol.AccountID) *account {
 	return l.past.accounts.edit(&l.accounts, id)
@@ -127,20 +133,28 @@ func (l *Ledger) credit(id protocol.AccountID, amount protocol.Amount) {
 // creditPayees pays a run of spends, and returns their sum. A spend to no
 // account bounces, since refusing it would wedge its log.
 func (l *Ledger) creditPayees(payer protocol.AccountID, moves []protocol.Move) (paid protocol.Amount) {
+	var sales, refunds protocol.Amount
 	for _, m := range moves {
 		switch {
 		case m.To >= l.balances.len:
 			continue
+		case m.Refund && !l.hasAccount(m.To): // or a member could fill memory with the rows of vacant numbers
+			*l.past.balances.edit(&l.balances, m.To) += m.Amount
+			refunds += m.Amount
 		case m.Refund || m.To == payer: // not a sale
-			l.credit(m.To, m.Amount)
+			if l.credit(m.To, m.Amount); m.To != payer {
+				refunds += m.Amount
+			}
 		default:
 			if l.levy.newRate {
 				l.bringRate(m.To)
 			}
 			*l.past.balances.edit(&l.balances, m.To) += m.Amount
+			sales += m.Amount
 		}
 		paid += m.Amount
 	}
+	l.trade.addSpends(len(moves), paid, sales, refunds)
 	return paid
 }
 

@@ -56,6 +56,7 @@ func TestAnAccountIsShownAsItStands(t *testing.T) {
 	v := *w.view(ada.id)
 	first, second := v.Devices[0], v.Devices[1]
 	require.Equal(t, p.AccountView{
+		Opened:  fixture.Founded,
 		Account: ada.id, Name: "member 0", Height: w.Height(), Time: w.now, Recovery: p.PublicKeyOf(ada.recovery), Devices: v.Devices,
 		Origin:  p.OriginOf(coop.Ledger, "member 0", p.PublicKeyOf(ada.recovery)),
 		Balance: 200, Limit: 1000, SetLimit: 800, Escrow: 1200, Held: 900, Advanced: 300, AdvanceCap: 400, Lendable: 50, Paused: true, Suspended: true,

@@ -13,9 +13,21 @@ import (
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
+// chargeOf charges dues at once, as the founding rules do it. Under version 1 that also sets the rates, so even a repeat decides something.
+func chargeOf(amount p.Amount, ref string) p.Action {
+	if coop.Charter.Rules == 1 {
+		return p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: amount}, AtOnce: true, Ref: ref}
+	}
+	return p.Action{Kind: p.ChargeDues, Amount: amount, Ref: ref}
+}
+
 // A liar may put any recall into a block at any time. Each that a sender would believe must say what the sender's own
 // copy gets, and whenever that copy changes nothing, an honest node must have a recall for it.
 func TestARecallGetsTheAnswerThatItsOrderWould(t *testing.T) {
+	underEachVersion(t, recallGetsItsOrdersAnswer)
+}
+
+func recallGetsItsOrdersAnswer(t *testing.T) {
 	w := newWorld(t)
 	ada := w.open(1000, 5)
 	expires := w.now.Add(2 * fixture.Lifetime)
@@ -45,7 +57,7 @@ func TestARecallGetsTheAnswerThatItsOrderWould(t *testing.T) {
 	give(p.Action{Kind: p.Pause, Account: ada.id}, false, member, coop.Stewards)
 	give(p.Action{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("sixth")}, false, member, coop.Stewards) // refused
 	for _, ref := range []string{"old dues", "new dues"} {
-		give(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: p.Amount(ref[0])}, AtOnce: true, Ref: ref}, false, coop.Stewards)
+		give(chargeOf(p.Amount(ref[0]), ref), false, coop.Stewards)
 	}
 
 	seen := map[p.Code]bool{}
@@ -153,6 +165,10 @@ func TestNewStewardsDoNotTakeAMembersReplacementOfAKeyForTheirOwn(t *testing.T) 
 // Orders are signed by all kinds of key, in any order, while the stewards change, losses are accepted and the ledger forgets.
 // After every step a liar has each recall answered, and keeps the answers, and each copy's own, for any sender who will believe them.
 func TestNoRecallThatALiarHasKeptMisleadsASender(t *testing.T) {
+	underEachVersion(t, noKeptRecallMisleads)
+}
+
+func noKeptRecallMisleads(t *testing.T) {
 	met := map[p.Code]bool{}
 	for seed := range uint64(32) {
 		recallHistory(t, seed, met)
@@ -178,7 +194,7 @@ func recallHistory(t *testing.T, seed uint64, met map[p.Code]bool) {
 		{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("tablet")},
 		{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(ada.recovery)},
 		{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Bo", Recovery: fixture.Public("Bo")}}},
-		{Kind: p.SetLevy, Levy: p.Levy{Monthly: 3}, AtOnce: true, Ref: "dues"},
+		chargeOf(3, "dues"),
 		{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}},
 	}
 	var drafts []*draft

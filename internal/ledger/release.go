@@ -92,11 +92,10 @@ func (l *Ledger) honour(a allowedAction) protocol.Result {
 	return protocol.Result{}
 }
 
-// honourable is how much of a device's waiting spends can be honoured: what is within a grant that it released. But an
-// accepted loss may have taken the grant, and a lost device cannot win it back, so then it is for the stewards to judge.
-// A member could pay its way out of a suspension like that, and what waits at a barred device may be a thief's.
+// honourable is how much of a device's waiting spends can be honoured: what is within a grant that it released.
+// After an accepted loss, version 1 of the rules let the stewards honour all that waited at a lost device, which could be a thief's.
 func (l *Ledger) honourable(d *device, byStewards bool) protocol.Amount {
-	if byStewards && d.lost && d.barredAt == 0 && l.markOf(lossSetting.of()).at.Epoch > 0 {
+	if l.Rules() < 2 && byStewards && d.lost && d.barredAt == 0 && l.markOf(lossSetting.of()).at.Epoch > 0 {
 		return d.owed.at(l.now)
 	}
 	return min(d.owed.at(l.now), d.payable())

@@ -19,10 +19,35 @@ type trade struct {
 	month  int // see monthOf
 	spends uint64
 	amount protocol.Amount
+	protocol.Breakdown
 }
 
-func (t *trade) add(spends int, paid protocol.Amount) {
-	t.spends, t.amount = t.spends+uint64(spends), min(t.amount+paid, mostTrade)
+func addUp(total *protocol.Amount, amount protocol.Amount) {
+	*total = max(-mostTrade, min(*total+amount, mostTrade))
+}
+
+// addSpends counts a run of spends, which paid some amount in all.
+func (t *trade) addSpends(spends int, paid, sales, refunds protocol.Amount) {
+	t.spends += uint64(spends)
+	addUp(&t.amount, paid)
+	addUp(&t.Sales, sales)
+	addUp(&t.Refunds, refunds)
+}
+
+// addTransfer counts a transfer, if it is of the cooperative's own money.
+func (t *trade) addTransfer(p *protocol.Posting) {
+	switch from, to := p.Account == protocol.Reserve, p.To == protocol.Reserve; {
+	case p.Kind == protocol.MovedByDues, p.Kind == protocol.MovedBySalesDues:
+		addUp(&t.Dues, p.Amount)
+	case p.Kind == protocol.MovedByPayOut && from:
+		addUp(&t.PaidOut, p.Amount)
+	case p.Kind == protocol.MovedByWriteOff:
+		addUp(&t.WrittenOff, p.Amount)
+	case p.Kind == protocol.MovedByMakingGood && from:
+		addUp(&t.MadeGood, p.Amount)
+	case p.Kind == protocol.MovedByRecouping && to:
+		addUp(&t.MadeGood, -p.Amount)
+	}
 }
 
 // turnMonth puts a month's trade away, if it has ended.
@@ -43,7 +68,11 @@ func (b *lookBack) tradeByMonth() (months []protocol.Month) {
 	}
 	for month := first; month <= b.trade.month; month++ {
 		name := time.Date(0, time.Month(month), 1, 0, 0, 0, 0, time.UTC).Format("2006-01")
-		months = append(months, protocol.Month{Month: name, Spends: known[month].spends, Amount: known[month].amount})
+		m := protocol.Month{Month: name, Spends: known[month].spends, Amount: known[month].amount}
+		if b.Rules() >= 2 { // or peers that are not upgraded would not sign the answer
+			m.Breakdown = new(known[month].Breakdown)
+		}
+		months = append(months, m)
 	}
 	return months
 }
@@ -69,9 +98,9 @@ func (l *Ledger) Report(q *protocol.Query) (*protocol.Report, error) {
 		return nil, err
 	}
 	r, size, first := new(protocol.Report), q.PageSize(), max(q.Account, protocol.Reserve+1)
-	var v protocol.AccountView
-	for id := first; id < b.accounts.len; id++ {
-		if id-first == reportScan || q.Sort == "" && r.Count == size {
+	v, scanned := protocol.AccountView{}, 0
+	for id := range b.accountsFrom(first) {
+		if scanned++; scanned > reportScan || q.Sort == "" && r.Count == size {
 			r.Next = id
 			break
 		}
@@ -118,4 +147,18 @@ func measureFor(q *protocol.Query) (func(*protocol.AccountView) (protocol.Amount
 		keys[protocol.NameKey(name)] = true
 	}
 	return func(v *protocol.AccountView) (protocol.Amount, bool) { return 0, keys[protocol.NameKey(v.Name)] }, nil
+}
+
+// Reference answers a QueryReference. The mark of a name that has been used never changes, so it needs no past.
+func (l *Ledger) Reference(q *protocol.Query) (*protocol.Reference, error) {
+	if len(q.Cursor) != len(cell{}) {
+		return nil, protocol.Errorf(protocol.Malformed, "an order's name has %d bytes", len(cell{}))
+	}
+	if _, err := l.lookBack(q.Height); err != nil {
+		return nil, err
+	}
+	if m := l.markOf(cell(q.Cursor)); m.terms != (protocol.ShortHash{}) && m.at.Height <= q.Height {
+		return &protocol.Reference{Terms: m.terms, Time: m.at.Time}, nil
+	}
+	return new(protocol.Reference), nil
 }

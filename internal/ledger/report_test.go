@@ -53,7 +53,8 @@ func TestEachReportListsItsAccountsAndNoOthers(t *testing.T) {
 	w.wait(2 * wholeDay)
 	require.Equal(t, amounts{ada.id: 1200, near.id: 100}, w.listed(p.Dormant))
 
-	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 7}, AtOnce: true})
+	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 7}})
+	w.order(p.Action{Kind: p.ChargeDues, Amount: 7})
 	equal(t, w.listed(p.InArrears)[broke.id], 7)
 	require.NotContains(t, w.listed(p.InArrears), shop.id, "it can pay, and has only not been asked yet")
 	equal(t, codeOf(w.Report(&p.Query{Height: w.Height(), Report: "rich"})), p.Malformed)
@@ -75,6 +76,9 @@ func (w *world) openVaried(accounts int) {
 func TestASortedPageHasTheFirstRowsOfTheWholeList(t *testing.T) {
 	w := newWorld(t)
 	w.openVaried(p.MaxPage)
+	w.wait(89 * wholeDay)
+	require.Empty(t, w.listed(p.Dormant), "members who were just imported")
+	w.wait(wholeDay)
 	all := fixture.Must(w.Report(&p.Query{Height: w.Height(), Report: p.Dormant})).Rows
 	for _, sort := range []p.Sort{"limit", "-limit", "name", "-account", "used"} {
 		page := fixture.Must(w.Report(&p.Query{Height: w.Height(), Report: p.Dormant, Sort: sort, Limit: 30}))
@@ -91,7 +95,10 @@ func TestTradeIsCountedInTheMonthThatConfirmsIt(t *testing.T) {
 		year, month, _ := w.now.Std().UTC().Date()
 		return time.Date(year, month+time.Month(later), 1, 0, 0, 0, 0, time.UTC).Format("2006-01")
 	}
-	want := []p.Month{{Month: month(0), Spends: 2, Amount: 30}, {Month: month(1)}, {Month: month(2), Spends: 2, Amount: 5}}
+	sold := func(later int, spends uint64, amount p.Amount) p.Month {
+		return p.Month{Month: month(later), Spends: spends, Amount: amount, Breakdown: &p.Breakdown{Sales: amount}}
+	}
+	first, want := sold(0, 1, 10), []p.Month{sold(0, 2, 30), sold(1, 0, 0), sold(2, 2, 5)}
 	months := func(height uint64) []p.Month {
 		return fixture.Must(w.Report(&p.Query{Height: height, Report: p.TradeReport})).Months
 	}
@@ -106,15 +113,44 @@ func TestTradeIsCountedInTheMonthThatConfirmsIt(t *testing.T) {
 		w.wait(wholeDay)
 	}
 	d.sync(0)
-	require.Equal(t, []p.Month{{Month: want[0].Month, Spends: 1, Amount: 10}}, months(early))
+	require.Equal(t, []p.Month{first}, months(early))
 	w.restart()
 	require.Equal(t, want, months(w.Height()))
+}
+
+func TestTradeTellsSalesFromRefundsAndTotalsTheCooperativesMoney(t *testing.T) {
+	w := newWorld(t)
+	w.wait(1)
+	ada, shop := w.open(1000_00, 1), w.open(100_00, 1)
+	phone, till := ada.phones[0], shop.phones[0]
+	phone.sync(500_00)
+	till.sync(50_00)
+	phone.pay(shop, 414_35)
+	phone.pay(ada, 3_00)
+	till.Add(p.Entry{To: ada.id, Amount: 14_50, Refund: p.SpendID{Device: phone.Device, Seq: 1}})
+	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Share: 20_00}})
+	phone.sync(1)
+	till.sync(1)
+	w.order(p.Action{Kind: p.CloseAccount, Account: ada.id})
+	w.order(p.Action{Kind: p.CloseAccount, Account: shop.id})
+	for _, action := range []p.Action{
+		{Kind: p.PayOut, To: shop.id, Amount: 7_00},
+		{Kind: p.PayOut, Account: shop.id, To: ada.id, Amount: 1_00}, // a leaver's own money
+		{Kind: p.WriteOff, Account: ada.id, Amount: 9_00},
+	} {
+		equal(t, w.order(action).Code, p.OK)
+	}
+	w.restart()
+	month := fixture.Must(w.Report(&p.Query{Height: w.Height(), Report: p.TradeReport})).Months[0]
+	equal(t, *month.Breakdown, p.Breakdown{Sales: 414_35, Refunds: 14_50, Dues: 82_87, PaidOut: 7_00, WrittenOff: 9_00})
+	equal(t, month.Net(), 399_85)
 }
 
 // BenchmarkReport times one page, for which blocks wait. A report on 300,000 accounts has twelve.
 func BenchmarkReport(b *testing.B) {
 	w := newWorld(b)
 	w.openVaried(300_000)
+	w.wait(90 * wholeDay)
 	for _, q := range []p.Query{{Report: p.NearLimit, Sort: "amount"}, {Report: p.Dormant, Sort: "name"}, {Report: p.Dormant, Sort: "-account"}, {Report: p.Namesakes}} {
 		q.Height, q.Limit = w.Height(), 100
 		b.Run(fmt.Sprint(q.Report, ",", q.Sort), func(b *testing.B) {

@@ -55,9 +55,9 @@ func (s *state) isOffRoll(o *protocol.Order) bool {
 	switch {
 	case named && o.Seen.Roll != known.id:
 		return true
-	case o.Offline: // Its drafter has the numbers from people, and only its expiry tells when.
+	case o.Offline && s.present().Rules < 2: // Only its expiry tells when its drafter had the numbers, and that clock may be wrong.
 		known = s.rollUntil(func(r *roll) bool { return r.height > o.Seen.Height && r.time.Add(protocol.DraftLife) > o.Expires })
-	case !named:
+	case !named && !o.Offline:
 		return false
 	}
 	a := &o.Action

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -14,8 +13,8 @@ import (
 func eachRollback(t *testing.T, test func(t *testing.T, w *world, old *household, begin func())) {
 	for name, handover := range map[string][]byte{
 		"no handover":       nil,
-		"the same change":   coop.Order(p.Action{Kind: p.ChangeCommittee, Committee: fixture.Committee(1, 4)}, fixture.Founded.Add(day)),
-		"the same recovery": coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4)}, 0),
+		"the same change":   coop.Order(p.Action{Kind: p.ChangeCommittee, Committee: nextCommittee()}, fixture.Founded.Add(day)),
+		"the same recovery": coop.Order(p.Action{Kind: p.Recover, Committee: nextCommittee()}, 0),
 		"the same loss":     acceptLoss(),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -120,6 +119,7 @@ func TestAnOrderFromALostRecoveryIsVoidThoughItNamesOnlyOlderAccounts(t *testing
 }
 
 func TestADraftWithNoNetworkIsVoidForANumberThatWasGivenOutAfterItsDate(t *testing.T) {
+	underVersion1(t)
 	eachRollback(t, func(t *testing.T, w *world, old *household, begin func()) {
 		lost, fresh := draftsWithNoNetwork(w, old, begin, 0)
 		equal(t, w.apply(lost).Code, p.Superseded)
@@ -127,20 +127,15 @@ func TestADraftWithNoNetworkIsVoidForANumberThatWasGivenOutAfterItsDate(t *testi
 	})
 }
 
-// The lost draft is dated as the good one is, so they differ only in their random nonces, and no rule can tell them apart.
+// The lost draft is dated as the fresh one is, so no rule can tell them apart, and both are void.
 func TestADraftWithNoNetworkIsVoidForANumberThatWasGivenAgainThoughItsClockWasAhead(t *testing.T) {
-	if knownbug.Shown(t, 710, "the lost draft took another member's account") {
-		return
-	}
-	w := newWorld(t)
-	old := w.open(1000, 1)
-	lost, fresh := draftsWithNoNetwork(w, old, w.snapshot(), day/24)
-	twin, good := verify(t, [][]byte{lost})[0].Order, verify(t, [][]byte{fresh})[0].Order
-	twin.Nonce = good.Nonce
-	equal(t, twin.ID(coop.Ledger), good.ID(coop.Ledger))
-	if w.apply(lost); w.view(2).Recovery == forNewcomers[0].Key {
-		t.Fatal("the lost draft took another member's account")
-	}
+	eachRollback(t, func(t *testing.T, w *world, old *household, begin func()) {
+		lost, fresh := draftsWithNoNetwork(w, old, begin, day/24)
+		equal(t, w.apply(lost).Code, p.Superseded)
+		equal(t, w.apply(fresh).Code, p.Superseded)
+		equal(t, w.view(2).Recovery, fixture.Public("Bo"))
+		equal(t, w.order(forNewcomers[0]).Code, p.OK)
+	})
 }
 
 // draftsWithNoNetwork returns one for Ada, by a clock that is ahead by some lead, and one for Bo, who got her number an hour later.

@@ -22,6 +22,13 @@ const (
 // Rush reports whether payers are syncing in great numbers.
 func (t *totals) Rush() bool { return t.pace >= rushPace }
 
+// RushLasts reports whether there would still be a rush after a time with no syncs.
+func (t *totals) RushLasts(quiet protocol.Period) bool {
+	later := totals{now: t.now, pace: t.pace}
+	later.slacken(t.now.Add(quiet))
+	return later.Rush()
+}
+
 // countTowardsRush is called before a sync, and done after it. The sync's spends count only if it wins a grant,
 // and its account has won none within paceRest. So one member cannot cause a rush, however often its devices sync.
 func (l *Ledger) countTowardsRush(id protocol.DeviceID) (done func()) {

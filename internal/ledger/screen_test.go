@@ -24,7 +24,7 @@ func TestAStrangerCannotTimeASpendByShowingAFalseReceipt(t *testing.T) {
 		screen, views := w.ScreenFor(q), fixture.Must(w.Spends(w.Height(), q.Spends))
 		require.Equal(t, seq == 1, views[0].Confirmed)
 		began := time.Now()
-		screen.Apply(q, views)
+		screen.Apply(q, &p.View{Spends: views})
 		took := time.Since(began)
 		require.False(t, views[0].Confirmed)
 		return took

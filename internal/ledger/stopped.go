@@ -36,7 +36,9 @@ func (l *Ledger) noteStop(id protocol.DeviceID, barred bool) {
 func (l *Ledger) reportLost(id protocol.DeviceID) {
 	d := l.editDevice(id)
 	if !d.lost {
-		l.noteStop(id, false)
+		if l.noteStop(id, false); l.Rules() >= 2 {
+			d.turnEnds = l.now.Add(protocol.TurnLease)
+		}
 	}
 	if l.mainOf(d.account) == id {
 		l.editAccount(d.account).main = id

@@ -145,7 +145,6 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []prot
 	l.addEscrow(d, -min(spent, d.escrow))
 	l.spends += uint64(len(moves))
 	paid := l.creditPayees(d.account, moves)
-	l.trade.add(len(moves), paid)
 	if d.tip == 0 {
 		d.salt = [8]byte(run.Prev[:])
 	}
@@ -181,7 +180,7 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 
 	// May the device have a grant?
 	switch refusal := l.refusal(d); {
-	case refusal == protocol.Suspended && l.accounts.at(d.account).closed && l.grantOf(d) >= held:
+	case refusal == protocol.Suspended && l.mustSurrender(d):
 		return protocol.Held, fresh // so that it surrenders: unlike a suspension, a closing is not waited out
 	case refusal != protocol.OK && refusal != protocol.Held:
 		return refusal, fresh
@@ -272,6 +271,8 @@ func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *proto
 		h := l.household(id, request)
 		s.Keep = h.keep()
 		s.Why = h.whyLess(s.Keep)
+	} else if request.Number > 0 && l.Rules() >= 2 && l.refusal(d) == protocol.Suspended && l.mustSurrender(d) {
+		s.Keep, s.Why = 0, protocol.ForClosing
 	}
 	return s
 }

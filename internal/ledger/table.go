@@ -10,6 +10,7 @@ const pageSize = 32
 type table[I ~uint32, T any] struct {
 	pages []*[pageSize]T
 	owned []bool
+	blank *[pageSize]T // stands for every page that skipTo added, until that is changed
 	len   I
 }
 
@@ -38,7 +39,35 @@ func (t *table[I, T]) add(row T) I {
 	return t.len - 1
 }
 
+// skipTo adds zero rows until there are n, and returns how many it added.
+func (t *table[I, T]) skipTo(n I) I {
+	if n <= t.len {
+		return 0
+	}
+	if t.blank == nil {
+		t.blank = new([pageSize]T)
+	}
+	more, added := int((n-1)/pageSize)+1-len(t.pages), n-t.len
+	t.pages, t.owned = append(t.pages, slices.Repeat([]*[pageSize]T{t.blank}, more)...), append(t.owned, make([]bool, more)...)
+	t.len = n
+	return added
+}
+
+// isBlank reports whether a row's whole page is known to be zero. Another node may have a page of zeros there instead.
+func (t *table[I, T]) isBlank(i I) bool { return t.pages[i/pageSize] == t.blank }
+
+// stored yields the rows, but for those of blank pages.
+func (t *table[I, T]) stored(yield func(I, *T) bool) {
+	for p, page := range t.pages {
+		for i := I(p) * pageSize; page != t.blank && i < min(I(p+1)*pageSize, t.len); i++ {
+			if !yield(i, &page[i%pageSize]) {
+				return
+			}
+		}
+	}
+}
+
 func (t *table[I, T]) fork() table[I, T] {
 	clear(t.owned)
-	return table[I, T]{slices.Clone(t.pages), make([]bool, len(t.owned)), t.len}
+	return table[I, T]{slices.Clone(t.pages), make([]bool, len(t.owned)), t.blank, t.len}
 }

@@ -245,7 +245,7 @@ func (s *stage) action(step stepText) p.Action {
 	if d := s.phones[o["device"]]; d != nil {
 		a.Device = d.Device
 	}
-	a.To, a.Levy, a.AtOnce = s.accounts[cmp.Or(o["to"], "nobody")].id, p.Levy{Monthly: a.Amount, Share: p.BasisPoints(number(o["share"]))}, o["now"] != ""
+	a.To, a.Levy = s.accounts[cmp.Or(o["to"], "nobody")].id, p.Levy{Monthly: a.Amount, Share: p.BasisPoints(number(o["share"]))}
 	a.Spend, a.Displaced = p.SpendID{Device: a.Device, Seq: uint64(number(o["seq"]))}, o["displaced"] != ""
 	a.First = a.Spend.Seq
 	for name := range strings.FieldsFuncSeq(o["replaces"], func(r rune) bool { return r == ',' }) {

@@ -23,6 +23,26 @@ type world struct {
 	last    *ledger.Applied
 }
 
+// underVersion1 founds the test's worlds under the first rules. The test must not be parallel.
+func underVersion1(t *testing.T) {
+	newest := coop
+	coop = fixture.NewUnder(1, "version 1", 4)
+	t.Cleanup(func() { coop = newest })
+}
+
+// underEachVersion runs a test under the first rules and under the newest. It must not be parallel.
+func underEachVersion(t *testing.T, test func(*testing.T)) {
+	t.Run("version 1", func(t *testing.T) { underVersion1(t); test(t) })
+	t.Run("the newest version", test)
+}
+
+// nextCommittee is that of epoch 1, with the founding rules.
+func nextCommittee() *p.Committee {
+	next := fixture.Committee(1, 4)
+	next.Rules = coop.Charter.Rules
+	return next
+}
+
 func newWorld(t testing.TB) *world {
 	return &world{TB: t, Ledger: ledger.New(coop.Charter), replica: ledger.New(coop.Charter), now: fixture.Founded}
 }

@@ -16,7 +16,6 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/node/membership"
-	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -153,14 +152,13 @@ func TestRemovedStewardsCannotHaveANodeLeaveItsEpoch(t *testing.T) {
 	dara := fixture.Key("dara")
 	_, err := c.client.Order(c.ctx, c.amendment(steward.Amendment{Add: []protocol.Steward{fixture.Steward("dara")}, Remove: []string{"steward"}}), c.Steward, dara)
 	require.NoError(t, err)
-	order := protocol.NewOrder(fixture.Must(steward.Archives{Roster: c.client.Roster()}.Recover()), 0)
-	order.Sign(c.Roster.Ledger, c.Steward)
-	fixture.WantCode(t, recovery.Begin(c.Nodes[0].Home, c.Roster, order, false), protocol.NotAllowed)
+	c.freeze(0, 1, 2, 3)
+	order := c.draft(keepingAll)
+	fixture.WantCode(t, c.give(0, order), protocol.NotAllowed)
+	require.Empty(t, c.health(0).Frozen.Promised)
 
 	order.Signatures = nil
 	order.Sign(c.Roster.Ledger, dara)
-	for _, n := range c.Nodes {
-		require.NoError(t, recovery.Begin(n.Home, c.Roster, order, false))
-	}
+	c.carryOut(order)
 	c.await("the new steward's recovery", func() bool { seen, _ := c.client.Recent(c.ctx); return seen.Epoch == 2 })
 }

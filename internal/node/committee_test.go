@@ -60,10 +60,16 @@ type member struct {
 // startCommittee starts nodes, each with the quirk at its index, if any.
 func startCommittee(t *testing.T, nodes int, quirks map[int]string) *committee {
 	t.Helper()
+	return startCommitteeOf(t, local.Spec{Nodes: nodes}, quirks)
+}
+
+func startCommitteeOf(t *testing.T, spec local.Spec, quirks map[int]string) *committee {
+	t.Helper()
 	t.Parallel()
 	machine <- struct{}{}
 	t.Cleanup(func() { <-machine })
-	folders, err := local.Create(local.Spec{Dir: t.TempDir(), Binary: os.Args[0], Nodes: nodes})
+	spec.Dir, spec.Binary = t.TempDir(), os.Args[0]
+	folders, err := local.Create(spec)
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	c := &committee{Committee: folders, t: t, ctx: ctx, transport: dial.New(dial.Options{}), stopTrade: func() {}}

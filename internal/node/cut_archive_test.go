@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
@@ -59,7 +58,6 @@ func TestLong_ARecoveryKeepsAConfirmationAfterTheNewestArchiveFileIsRemoved(t *t
 	c.await("node 0 to have the sync", func() bool { return c.health(0).Certified >= payer.device.Certificate().Outcome.Height })
 	c.beginArchiveFile(0)
 	require.Len(t, c.archiveFiles(0), 2)
-	action := c.recoveryAction()
 	c.Nodes[3].Stop()
 	c.Nodes[4].Stop()
 	denied := c.health(5).Applied
@@ -73,13 +71,12 @@ func TestLong_ARecoveryKeepsAConfirmationAfterTheNewestArchiveFileIsRemoved(t *t
 	c.forget(6, denied)
 	require.NoError(t, os.Remove(c.archiveFiles(0)[1]))
 
-	c.orderRecovery(action, 0, 1, 2, 3, 4, 5, 6)
+	c.freeze(0, 1, 2, 3, 4, 5, 6)
 	c.start(0, 3, 4, 5, 6)
-	c.await("node 0 to vote for a history, or to know that it may not", func() bool {
-		h := c.health(0)
-		return h.Epoch == 1 || h.State == api.Recovering && !h.Intact
-	})
+	c.awaitLevel(0)
+	c.cannotDraft("have been wiped or put back", keepingAll, 1, 2)
 	c.start(1, 2)
+	c.recover(keepingAll)
 	c.await("the recovery", func() bool { return c.health(3).Epoch == 1 })
 	handover := fixture.Must(membership.LoadRoster(c.Nodes[3].Home)).HandoversSince(0)[0]
 	require.False(t, handover.Result.LossAccepted)

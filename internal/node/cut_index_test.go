@@ -48,15 +48,15 @@ func TestLong_AStatementHasNoLinesOfBlocksThatARecoveryGaveUp(t *testing.T) {
 		require.NoError(t, early.pay(shop, 11))
 		require.NoError(t, early.sync(c.ctx))
 	}
-	action := fixture.Must(c.archives().AcceptLoss())
 	c.Stop()
 	for _, restore := range restores {
 		restore()
 	}
 	spoil(t, c.Nodes[0], "archive/*.blocks", func(b []byte) []byte { b[good+1] ^= 1; return b })
 
-	c.orderRecovery(action, 0, 1, 2, 3)
+	c.freeze(0, 1, 2, 3)
 	c.start(0, 1, 2, 3)
+	c.recover(acceptingLoss)
 	c.awaitEpoch(1, 0, 1, 2, 3)
 	for range 20 {
 		require.NoError(t, late.pay(shop, 22))

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 // Three nodes of four lose their disks, and are started before the fourth, which is put back to before a confirmed
@@ -89,9 +87,6 @@ func TestLong_AnEmptyNodeThatHasJoinedOldPeersAnswersNobody(t *testing.T) {
 }
 
 func TestLong_AnEmptyNodeDoesNotVouchForOldDisks(t *testing.T) {
-	if knownbug.Shown(t, 946, `an old balance was signed|^node \d:$`) {
-		return
-	}
 	c := startCommittee(t, 7, nil)
 	shop := c.emptyAmongOld()
 	ctx, cancel := context.WithTimeout(c.ctx, time.Minute)

@@ -1,12 +1,11 @@
 package node_test
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -73,7 +72,6 @@ func TestLong_ARecoveryFetchesTheOneGoodArchiveThoughItIsSlowToServe(t *testing.
 func recoverFromADistantArchive(t *testing.T, quirk string) {
 	const survivor = 6
 	c := startCommittee(t, 7, nil)
-	action := fixture.Must(c.archives().AcceptLoss())
 	c.Stop()
 	distant := distantAddress(t, c.Nodes[survivor].Config.Listen.Peer, 40*time.Millisecond)
 	for i, n := range c.Nodes {
@@ -94,30 +92,20 @@ func recoverFromADistantArchive(t *testing.T, quirk string) {
 	require.NoError(t, archive.Certify(&last, true))
 	require.NoError(t, archive.Close())
 
-	c.orderRecovery(action, 0, 1, 2, 3, 4, 5, survivor)
+	c.freeze(0, 1, 2, 3, 4, 5, survivor)
 	c.start(0, 1, 2, 3, 4, 5)
-	for i := range survivor {
-		c.await("a node to take part", func() bool { return c.logged(i, "voting for a history") })
-	}
+	c.awaitLevel(0, 1, 2, 3, 4, 5)
 	c.Nodes[survivor].Env = []string{quirkVariable + "=" + quirk}
 	c.start(survivor)
-	ctx, cancel := context.WithTimeout(c.ctx, time.Minute)
-	defer cancel()
-	for c.health(0).Epoch == 0 {
-		if time.Sleep(time.Second); ctx.Err() != nil {
-			var attempts []string
-			for i := range survivor {
-				attempts = append(attempts, fmt.Sprintf("%d at height %d", strings.Count(c.log(i), "voting for a history"), c.health(i).Applied))
-			}
-			t.Fatalf("the recovery has not ended, and the nodes' attempts are: %s", strings.Join(attempts, ", "))
-		}
-	}
+	began := time.Now()
+	c.recover(acceptingLoss)
+	require.Less(t, time.Since(began), time.Minute)
 	c.awaitEpoch(1, 0, 1, 2, 3, 4, 5, survivor)
 	require.Greater(t, c.health(0).Applied, last.Outcome.Height)
 }
 
-// The runbook says that one disk from after a change is enough. An order carries only the last handover, so a node that
-// lacks two must hear of them from that disk's node, which is never among the first four to answer.
+// The runbook says that one disk from after a change is enough. A node that
+// lacks two handovers must hear of them from that disk's node, which is never among the first four to answer.
 func TestLong_ARecoveryLearnsOfTwoHandoversFromTheNodeThatIsFurthestAway(t *testing.T) {
 	const survivor = 6
 	c := startCommittee(t, 7, nil)
@@ -128,26 +116,26 @@ func TestLong_ARecoveryLearnsOfTwoHandoversFromTheNodeThatIsFurthestAway(t *test
 	}
 	require.NoError(t, c.Start(c.ctx))
 	for epoch := range uint32(2) {
-		_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction())) // any handover will do
+		_, err := c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward) // any handover will do
 		require.NoError(t, err)
 		c.awaitEpoch(epoch+1, 0, 1, 2, 3, 4, 5, survivor)
 	}
 	require.NoError(t, m.sync(c.ctx))
-	action := fixture.Must(c.archives().AcceptLoss())
 	c.Stop()
-	order, distant := c.orderRecovery(action, survivor), distantAddress(t, c.Nodes[survivor].Config.Listen.Peer, 40*time.Millisecond)
+	c.freeze(survivor)
+	distant := distantAddress(t, c.Nodes[survivor].Config.Listen.Peer, 40*time.Millisecond)
 	for i, n := range c.Nodes[:survivor] {
 		require.NoError(t, n.Wipe())
 		require.NoError(t, os.CopyFS(n.DataDir(), os.DirFS(filepath.Join(snapshots, fmt.Sprint(i)))))
-		require.NoError(t, recovery.Begin(n.Home, c.Roster, order, true))
+		require.NoError(t, errors.Join(recovery.Restored(n.Home), recovery.Freeze(n.Home, 2)))
 		n.Config.Dial = map[string]string{c.Nodes[survivor].Config.Listen.Peer: distant}
 		require.NoError(t, n.SaveConfig())
 	}
 	c.start(0, 1, 2, 3, 4, 5)
 	time.Sleep(3 * time.Second)
 	c.start(survivor)
-	for deadline := time.Now().Add(time.Minute); c.health(0).Epoch < 3; time.Sleep(time.Second) {
-		require.True(t, time.Now().Before(deadline), "node 0 is still in epoch %d", c.health(0).Epoch)
-	}
+	began := time.Now()
+	c.recover(acceptingLoss)
+	require.Less(t, time.Since(began), time.Minute)
 	c.awaitEpoch(3, 0, 1, 2, 3, 4, 5, survivor)
 }

@@ -63,6 +63,64 @@ func TestLong_ALostQuorumIsReportedAndLoggedAlsoAfterARestart(t *testing.T) {
 	c.await("the log to say so", func() bool { return c.logged(0, "regained the quorum") })
 }
 
+func TestLong_AResumedNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	c.trade()
+	for range 3 {
+		c.Nodes[3].Pause()
+		time.Sleep(2 * time.Second) // too short for its links to end
+		c.awaitSyncs(50)
+		missed := c.health(0).Certified
+		time.AfterFunc(50*time.Millisecond, func() { c.Nodes[3].Resume() }) // so that the first question is waiting for it
+		var health api.Health
+		c.await("it to be ready", func() bool { health = c.health(3); return health.State == api.Ready })
+		require.GreaterOrEqual(t, health.Certified, missed)
+	}
+	c.judge()
+}
+
+// awaitUnconfirmed waits until nodes say that syncs are not confirmed, and checks that blocks are certified all the same.
+func (c *committee) awaitUnconfirmed(nodes ...int) {
+	for _, i := range nodes {
+		c.await("a node to say that nothing is confirmed", func() bool { h := c.health(i); return h.Unconfirmed && h.State == api.NoQuorum })
+	}
+	height := c.health(0).Certified
+	c.await("another block", func() bool { return c.health(0).Certified > height })
+	for _, i := range nodes {
+		require.False(c.t, c.isReady(i))
+	}
+}
+
+func TestLong_NodesWhoseDisksAreTooSlowForASyncAreNotReady(t *testing.T) {
+	c := startCommittee(t, 4, map[int]string{2: "saves slowly on cue", 3: "saves slowly on cue"})
+	c.trade()
+	c.cue(2, "slow")
+	c.cue(3, "slow")
+	c.awaitUnconfirmed(0, 1, 2, 3)
+	c.cue(2, "")
+	c.cue(3, "")
+	c.await("all to be ready", func() bool { return c.isReady(0) && c.isReady(1) && c.isReady(2) && c.isReady(3) })
+	c.judge()
+}
+
+// Node 2's clock is the slow one, and it is not behind the ledger.
+func TestLong_NoNodeIsReadyWhileASlowClockKeepsCommandsOut(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	c.Stop()
+	for i := range 2 {
+		c.Nodes[i].Env = []string{quirkVariable + "=70 s fast"}
+	}
+	c.start(0, 1, 2)
+	c.await("a trial to fail", func() bool {
+		require.False(t, c.isReady(0) || c.isReady(1) || c.isReady(2))
+		return c.health(0).Unconfirmed
+	})
+	c.awaitUnconfirmed(0, 1, 2)
+	c.Nodes[3].Env = c.Nodes[0].Env
+	c.revive(3)
+	c.await("the others to be ready", func() bool { return c.isReady(0) && c.isReady(1) })
+}
+
 func TestANodeWhoseClockIsOffSaysSoAndOnlyThatNode(t *testing.T) {
 	c := startCommittee(t, 4, map[int]string{1: "an hour fast"})
 	c.trade()
@@ -86,10 +144,10 @@ func TestALiarIsNamedWithoutFillingTheLog(t *testing.T) {
 func TestLong_ANodeThatReplaysItsArchiveShowsItsHeightAndDoesNotDespair(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
-	c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.recover(keepingAll)
 	c.awaitEpoch(1, 0, 1, 2, 3)
 	handovers := fixture.Must(os.ReadFile(c.Nodes[0].HandoversFile()))
-	c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.recover(keepingAll)
 	c.awaitEpoch(2, 0, 1, 2, 3)
 	require.NoError(t, m.sync(c.ctx))
 	c.await("a block of the last epoch", func() bool { return c.health(0).Certified >= m.device.Certificate().Outcome.Height })

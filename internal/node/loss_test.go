@@ -2,12 +2,11 @@ package node_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/membership"
@@ -41,7 +40,7 @@ func TestLong_NothingFromALostEpochCountsOnceTheLossIsAccepted(t *testing.T) {
 	m, other := c.enrol(), c.enrol()
 	rollBack := c.snapshot()
 	for range 2 {
-		_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction()))
+		_, err := c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward)
 		require.NoError(t, err)
 		for range 30 {
 			require.NoError(t, m.sync(c.ctx))
@@ -52,7 +51,7 @@ func TestLong_NothingFromALostEpochCountsOnceTheLossIsAccepted(t *testing.T) {
 	rollBack()
 	fixture.WantCode(t, m.sync(c.ctx), protocol.RolledBack)
 	c.awaitRolledBack()
-	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3)
+	c.recover(acceptingLoss)
 	c.awaitEpoch(1, 0, 1, 2, 3)
 
 	require.NotEqual(t, lostChain.ID, membership.ChainOf(c.archives().Roster).ID, "the engine's lost votes would count")
@@ -77,7 +76,7 @@ func TestLong_NodesThatHearOfALostHandoverConfirmNothingMoreAndSayWhy(t *testing
 			for range 20 {
 				require.NoError(t, m.sync(c.ctx))
 			}
-			_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction()))
+			_, err := c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward)
 			require.NoError(t, err)
 			lost := c.archives()
 			rollBack()
@@ -85,8 +84,9 @@ func TestLong_NodesThatHearOfALostHandoverConfirmNothingMoreAndSayWhy(t *testing
 				_, err = c.fresh().Sync(c.ctx, other.device, 0)
 				require.NoError(t, err)
 			}
-			c.orderRecovery(fixture.Must(lost.AcceptLoss()), 0, 1, 2, 3) // which carries the handover
-			for i := range c.Nodes {
+			c.freeze(0, 1, 2)
+			c.tellNews(nil, lost.Roster.HandoversSince(0)[0].Encode())
+			for i := range 3 {
 				c.await("a node to say why it has stopped", func() bool { return c.logged(i, "the ledger cannot go on") })
 				require.False(t, c.health(i).Voting)
 			}
@@ -99,7 +99,7 @@ func TestLong_ADeviceStopsACommitteeThatHasHandedOverAgainSinceARollback(t *test
 	c := startCommittee(t, 4, nil)
 	m, change := c.enrol(), c.change(c.Roster.Charter.Nodes)
 	rollBack := c.snapshot()
-	_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction()))
+	_, err := c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward)
 	require.NoError(t, err)
 	require.NoError(t, m.sync(c.ctx))
 	rollBack()
@@ -117,11 +117,11 @@ func TestALiarCannotHoldUpAnAcceptedLossWithALostCertificate(t *testing.T) {
 	require.NoError(t, m.sync(c.ctx))
 	last := m.device.Certificate().Outcome
 	last.Height += recovery.MaxBlocks
-	action := fixture.Must(c.archives().AcceptLoss(c.Roster.Charter.Nodes[3].Name))
 	c.Kill()
 	c.tellNews(c.signed(last).Encode())
-	c.orderRecovery(action, 0, 1, 2)
+	c.freeze(0, 1, 2)
 	c.start(0, 1, 2)
+	c.recover(acceptingLoss, 3)
 	c.awaitEpoch(1, 0, 1, 2)
 }
 
@@ -137,22 +137,21 @@ func TestLong_ANodeThatIsLeftOutCannotHoldUpAnAcceptedLossWithTheLostBlocks(t *t
 	require.NoError(t, os.CopyFS(kept, os.DirFS(c.Nodes[3].DataDir())))
 	rollBack()
 	require.NoError(t, other.sync(c.ctx))
-	action := fixture.Must(c.archives().AcceptLoss(c.Roster.Charter.Nodes[3].Name))
 	c.Stop()
 	require.NoError(t, c.Nodes[3].Wipe())
 	require.NoError(t, os.CopyFS(c.Nodes[3].DataDir(), os.DirFS(kept)))
 
-	c.orderRecovery(action, 0, 1, 2)
+	c.freeze(0, 1, 2)
 	c.start(0, 1, 3)
 	c.await("the lost blocks to be served", func() bool { return c.logged(0, "another history") || c.Nodes[0].PID() == 0 })
 	require.NotZero(t, c.Nodes[0].PID())
 	c.start(2)
+	c.recover(acceptingLoss, 3)
 	c.awaitEpoch(1, 0, 1, 2)
 }
 
 func TestLong_ARecoveryCatchesUpWithALateNodeThatIsTooFarAheadToCheck(t *testing.T) {
 	c := startCommittee(t, 4, nil)
-	action := fixture.Must(c.archives().AcceptLoss())
 	c.Stop()
 	for i := range 4 {
 		c.forget(i, 0)
@@ -168,18 +167,20 @@ func TestLong_ARecoveryCatchesUpWithALateNodeThatIsTooFarAheadToCheck(t *testing
 	require.NoError(t, archive.Certify(c.signed(last), true))
 	require.NoError(t, archive.Close())
 
-	c.orderRecovery(action, 0, 1, 2, 3)
+	c.freeze(0, 1, 2, 3)
 	c.start(0, 1, 2)
-	c.await("votes", func() bool { return c.logged(0, "voting") && c.logged(1, "voting") && c.logged(2, "voting") })
+	c.awaitLevel(0, 1, 2)
 	c.start(3)
+	c.recover(acceptingLoss)
+	require.Greater(t, c.handoverHeight(), last.Height)
 	c.awaitEpoch(1, 0, 1, 2, 3)
 }
 
 // Only node 0 has the blocks from when the clocks were fast, and node 3 is silent.
-func TestLong_ARecoveryKeepsTheBlocksOfFastClocksOnTheStewardsWord(t *testing.T) {
+func TestLong_ARecoveryKeepsTheBlocksOfFastClocksOnceTheirTimeHasCome(t *testing.T) {
 	const fast = "an hour fast"
 	c := startCommittee(t, 4, nil)
-	m, action := c.enrol(), c.recoveryAction()
+	m := c.enrol()
 	c.Stop()
 	for _, n := range c.Nodes {
 		n.Env = []string{quirkVariable + "=" + fast}
@@ -195,13 +196,36 @@ func TestLong_ARecoveryKeepsTheBlocksOfFastClocksOnTheStewardsWord(t *testing.T)
 		c.forget(i, height)
 		c.Nodes[i].Env = nil
 	}
-	c.orderRecovery(action, 0, 1, 2)
+	c.freeze(0, 1, 2)
 	c.start(0, 1, 2)
-	c.awaitLog("--clocks-were-fast-by")
-	require.Equal(t, api.Recovering, c.health(1).State)
+	c.awaitLog("ahead of this node's clock")
+	c.cannotDraft("cannot all reach one block", keepingAll, 3)
 
-	action.Lead = protocol.PeriodOf(time.Hour)
-	c.orderRecovery(action, 0, 1, 2)
+	c.Stop()
+	for _, n := range c.Nodes { // An hour passes.
+		n.Env = []string{quirkVariable + "=" + fast}
+	}
+	c.start(0, 1, 2)
+	c.recover(keepingAll, 3)
 	c.awaitEpoch(1, 0, 1, 2)
 	require.Greater(t, c.health(1).Applied, last)
+}
+
+// The proof of a rollback stays on the disk for good. A bit that flips in it, long after the loss was accepted, must not keep the node from starting.
+func TestLong_ANodeStartsThoughAnOldProofOfARollbackIsDamaged(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	rollBack := c.snapshot()
+	require.NoError(t, m.sync(c.ctx))
+	require.NoError(t, m.sync(c.ctx))
+	rollBack()
+	fixture.WantCode(t, m.sync(c.ctx), protocol.RolledBack)
+	c.awaitRolledBack()
+	c.recover(acceptingLoss)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+
+	c.Nodes[0].Stop()
+	path := filepath.Join(c.Nodes[0].RecoveryDir(), "rollback")
+	require.NoError(t, os.WriteFile(path, flipABit(fixture.Must(os.ReadFile(path))), 0o600))
+	c.revive(0)
 }

@@ -58,7 +58,7 @@ func TestLong_ALiarCannotGiveAWipedNodeTheHistoryThatWasGivenUp(t *testing.T) {
 		_, err := c.fresh().Sync(c.ctx, other.device, 0)
 		require.NoError(t, err)
 	}
-	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3, 4, 5, 6)
+	c.recover(acceptingLoss)
 	c.awaitEpoch(1, 0, 1, 2, 3, 4, 5, 6)
 	roster := c.archives().Roster
 
@@ -83,11 +83,11 @@ func TestLong_ALiarCannotLeadAWipedNodeAwayWithTheFirstLostHandover(t *testing.T
 	c := startCommittee(t, 7, nil)
 	c.enrol()
 	rollBack := c.snapshot()
-	_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction()))
+	_, err := c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward)
 	require.NoError(t, err)
 	lost := c.archives().Roster
 	rollBack()
-	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3, 4, 5, 6)
+	c.recover(acceptingLoss)
 	c.awaitEpoch(1, 0, 1, 2, 3, 4, 5, 6)
 
 	c.Stop()
@@ -106,7 +106,7 @@ func TestLong_ALiarCannotStopARestoredNodeWithALostHandover(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
 	rollBack := c.snapshot()
-	_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction()))
+	_, err := c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward)
 	require.NoError(t, err)
 	lost := c.archives().Roster
 	rollBack()
@@ -117,7 +117,7 @@ func TestLong_ALiarCannotStopARestoredNodeWithALostHandover(t *testing.T) {
 	c.Nodes[0].Stop()
 	restore := c.backUp(0)
 	c.revive(0)
-	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3)
+	c.recover(acceptingLoss)
 	c.awaitEpoch(1, 0, 1, 2, 3)
 
 	c.Stop()
@@ -143,14 +143,14 @@ func TestLong_ALiarCannotGiveAWipedNodeTheBlockOfALostHandover(t *testing.T) {
 	for range 20 {
 		require.NoError(t, m.sync(c.ctx))
 	}
-	_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction()))
+	_, err := c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward)
 	require.NoError(t, err)
 	c.awaitEpoch(1, 6)
 	lost := c.archives().Roster
 	c.Stop()
 	require.NoError(t, os.CopyFS(kept, os.DirFS(c.Nodes[6].DataDir())))
 	rollBack()
-	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3, 4, 5, 6)
+	c.recover(acceptingLoss)
 	c.awaitEpoch(1, 0, 1, 2, 3, 4, 5, 6)
 	roster := c.archives().Roster
 	c.Stop()

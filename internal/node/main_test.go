@@ -66,6 +66,8 @@ func runNode(dir, quirk string) error {
 		proposeCostlyBlocks(&config)
 	case "pads the archive":
 		padTheArchive(&config, dir)
+	case "never finishes a look-up":
+		config.Parts.Burden = func(ctx context.Context) { <-ctx.Done() }
 	case "has no idle grace":
 		config.Parts.NoIdleGrace = true
 	case "keeps blocks coming":
@@ -110,6 +112,8 @@ func runNode(dir, quirk string) error {
 			}
 			return message, 0
 		}
+	case choosy:
+		tellStanceOnCue(&config)
 	case "claims any rules":
 		config.Parts.Intercept = claimAnyRules
 	case "believes that it has any rules":
@@ -133,6 +137,15 @@ func runNode(dir, quirk string) error {
 		config.Parts.Service = func(n *node.Node) api.Service { return node.Accomplice{Node: n} }
 	case "an hour fast":
 		config.Parts.Engine.Clock = func() time.Time { return time.Now().Add(time.Hour) }
+	case "70 s fast":
+		config.Parts.Engine.Clock = func() time.Time { return time.Now().Add(70 * time.Second) }
+	case "saves slowly on cue":
+		config.Parts.Disk = errorfs.Wrap(disk.OS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && cue(dir) != "" {
+				time.Sleep(8 * time.Second) // A block takes two.
+			}
+			return nil
+		}))
 	case "garbled votes":
 		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 			if topic == confirm.TopicVote {

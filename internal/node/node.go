@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/admission"
@@ -24,11 +25,13 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/node/mirror"
 	"ferrowmere.coop/tallyline/internal/node/pipeline"
 	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/rejoin"
 	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/node/webcert"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -76,6 +79,8 @@ type Parts struct {
 	// A test then reaches the pause at once; that gain was not measured. It is off so that a few idle
 	// blocks delay no sync. Set it only in tests (journal/bugs/340-idle-blocks-grow-the-archive.md).
 	NoIdleGrace bool
+	// Burden is added to the work of each look-up, to make reads as costly as a test likes.
+	Burden func(context.Context)
 	// Disk is the store's file system.
 	Disk disk.FS
 }
@@ -92,13 +97,14 @@ type Node struct {
 	queries  *query.Service
 	recovery *recovery.Recovery
 	monitor  *health.Monitor
+	mirrors  *mirror.Watcher
 }
 
 // Run runs a node until ctx ends, and then returns nil. An error means that the
 // node cannot safely go on: its disk has failed, it has diverged, or this build lacks the rules in force.
 func Run(ctx context.Context, config Config) error {
-	for {
-		err := runOnce(ctx, config)
+	for ticket := recovery.NewTicket(); ; {
+		err := runOnce(ctx, config, ticket)
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -110,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // runOnce opens the node's store and its peers' port, and runs it until it must stop or start over.
-func runOnce(ctx context.Context, config Config) (err error) {
+func runOnce(ctx context.Context, config Config, ticket *recovery.Ticket) (err error) {
 	started, folder, parts := time.Now(), config.Home, config.Parts
 	roster, err := membership.LoadRoster(folder)
 	if err != nil {
@@ -140,14 +146,14 @@ func runOnce(ctx context.Context, config Config) (err error) {
 		return listenError(err)
 	}
 	defer mesh.Close()
-	if err := n.wire(mesh, started); err != nil {
+	if err := n.wire(mesh, started, ticket); err != nil {
 		return err
 	}
 	return n.work(ctx)
 }
 
 // wire makes the rest of the parts, gives each what it uses, and only then links the node to its peers.
-func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
+func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket *recovery.Ticket) (err error) {
 	folder, log, parts := n.config.Home, n.config.Log, n.config.Parts
 	gate, counts := admission.NewGate(), metrics.New()
 	lies := &metrics.Lies{Metrics: counts, Log: log, NameOf: n.members.NameOf}
@@ -159,11 +165,10 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 		EngineParts: parts.Engine, Credulous: parts.Credulous, NoIdleGrace: parts.NoIdleGrace, Metrics: counts, Lies: lies, Log: log,
 	}
 	n.recovery, err = recovery.Open(recovery.Host{
-		Home: folder, Store: n.replica.Store, Mesh: mesh, Peers: peers, Log: log,
+		Home: folder, Store: n.replica.Store, Mesh: mesh, Peers: peers, Log: log, Clock: parts.Engine.Clock, Ticket: ticket,
 		Tip: func() recovery.Tip { return recoveryTip(n.replica) }, Fork: n.replica.Fork,
 		Roster: n.members.Roster, Follow: n.members.Follow, Hear: n.members.Hear, Running: prober.CheckRunning,
 		Verifiers: n.members.Verifier, HearFromEnough: n.rejoiner.HearFromEnough, Fetch: n.rejoiner.FetchUpTo, Replay: n.rejoiner.Replay,
-		Engine: n.pipeline.EngineConfig, TakingPart: n.pipeline.TakingPart,
 	})
 	if err != nil {
 		return err
@@ -172,12 +177,21 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 	n.rejoiner.Contradicted = func(outcome protocol.Outcome) bool { _, conflict := n.recovery.Compare(outcome); return conflict }
 	n.queries = &query.Service{
 		Ledger: n.Roster().Ledger, Home: folder, Mesh: mesh, Replica: n.replica, Gate: gate, Cosigners: query.NewCosigners(), Metrics: counts,
-		Serving: n.pipeline.Serving,
+		Burden: parts.Burden, Serving: n.pipeline.Reading,
+	}
+	web, err := webcert.Open(folder.Config.WebCertificate, folder.ACMEDir(), log)
+	if err != nil {
+		return err
 	}
 	n.monitor = &health.Monitor{
 		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Pipeline: n.pipeline, Recovery: n.recovery,
-		Load: &gate.Load, Metrics: counts, Lies: lies, Log: log, Waiting: n.waiting, Started: started, Build: n.config.Build,
+		Load: &gate.Load, Metrics: counts, Lies: lies, Log: log, Waiting: n.waiting, Started: started, Build: n.config.Build, Web: web,
 	}
+	n.mirrors = &mirror.Watcher{
+		Mirrors: folder.Config.Mirrors, Peers: peers, Members: n.members, Metrics: counts, Certified: n.replica.Certified, Submit: n.pipeline.Submit,
+	}
+	n.mirrors.LetIn(mesh)
+	peers.AskMirrors, n.monitor.Mirrors = n.recovery.Frozen, n.mirrors
 	mesh.Serve(membership.TopicClearance, n.pipeline.AnswerClearance)
 	n.members.Connect(mesh, peers, catchup.Serve(mesh, n.replica.Store, n.members.Roster, parts.EagerNews))
 	return nil
@@ -207,6 +221,7 @@ func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.queries.ServeCosigning(ctx)
 	group.Go(func() error { return n.keepLinks(ctx) })
+	group.Go(func() error { return n.queries.KeepLobby(ctx, n.pipeline.Hurry) })
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error {
 		err := n.rejoiner.Load(ctx)
@@ -227,9 +242,10 @@ func (n *Node) work(ctx context.Context) error {
 		}
 		return ctx.Err()
 	})
-	group.Go(func() error { return n.recovery.WatchForOrder(ctx) })
+	group.Go(func() error { return n.recovery.WatchForFreeze(ctx) })
 	group.Go(func() error { return n.recovery.Spread(ctx) })
 	group.Go(func() error { return n.monitor.Run(ctx) })
+	group.Go(func() error { return n.mirrors.Run(ctx) })
 	group.Go(func() error {
 		n.replica.Store.Scrub(ctx, n.rejoiner.FetchBlocks)
 		return ctx.Err()
@@ -247,11 +263,8 @@ func (n *Node) work(ctx context.Context) error {
 
 // takePart is the node's life once its ports are open and its ledger is loaded.
 func (n *Node) takePart(ctx context.Context) error {
-	if err := n.recovery.Finish(ctx); err != nil {
-		return err
-	}
 	for {
-		if err := n.recovery.StayStopped(ctx); err != nil {
+		if err := n.recovery.Hold(ctx); err != nil {
 			return err
 		}
 		floor, err := n.rejoiner.CatchUp(ctx)
@@ -259,6 +272,11 @@ func (n *Node) takePart(ctx context.Context) error {
 			return err
 		}
 		n.members.NoteCaughtUp()
+		if err := n.recovery.Enter(); err != nil {
+			return err
+		} else if n.recovery.Frozen() {
+			continue
+		}
 		if err := n.pipeline.RunSession(ctx, floor); errors.Is(err, consensus.ErrBehind) {
 			n.waiting.Do(func() { n.config.Log.Warn("going back to the archives", "reason", err) })
 		} else if err != nil {
@@ -269,11 +287,24 @@ func (n *Node) takePart(ctx context.Context) error {
 
 // Submit returns the confirmation of a command's result.
 func (n *Node) Submit(ctx context.Context, command []byte) ([]byte, error) {
+	if n.recovery.Frozen() {
+		if err := n.recovery.Submit(ctx, command); err != nil {
+			return nil, err
+		}
+	}
 	return n.pipeline.Submit(ctx, command)
 }
 
 // Read returns the answer to a query, signed by this node and f others.
 func (n *Node) Read(ctx context.Context, raw []byte) ([]byte, error) { return n.queries.Read(ctx, raw) }
+
+// Wait tells a device when to read.
+func (n *Node) Wait(ctx context.Context, wait client.Wait, caller api.Waiter) (client.Advice, error) {
+	return n.queries.Wait(ctx, wait, caller)
+}
+
+// Crowded reports whether refills are waiting at the node.
+func (n *Node) Crowded() bool { return n.pipeline.Gate.Crowded() }
 
 // Certificate returns the node's highest certificate, encoded.
 func (n *Node) Certificate() ([]byte, error) {

@@ -3,10 +3,9 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,58 +14,10 @@ import (
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/app/steward"
-	"ferrowmere.coop/tallyline/internal/ledger"
-	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
-	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
-
-func (c *committee) archives() steward.Archives {
-	return steward.SurveyArchives(c.ctx, c.transport, c.Roster)
-}
-
-// orderRecovery has the steward sign a new order, and some operators give it to their nodes.
-func (c *committee) orderRecovery(action protocol.Action, nodes ...int) *protocol.Order {
-	c.t.Helper()
-	orders := steward.Draft(action, time.Unix(0, 0)) // long expired, which must not matter
-	orders.Sign(c.Roster.Ledger, c.Steward)
-	for _, i := range nodes {
-		require.NoError(c.t, recovery.Begin(c.Nodes[i].Home, c.Roster, orders[0], false))
-	}
-	return orders[0]
-}
-
-func (c *committee) recoveryAction() protocol.Action {
-	c.t.Helper()
-	action, err := c.archives().Recover()
-	require.NoError(c.t, err)
-	return action
-}
-
-func (c *committee) start(nodes ...int) {
-	for _, i := range nodes {
-		require.NoError(c.t, c.Nodes[i].Start())
-	}
-}
-
-func (c *committee) awaitEpoch(epoch uint32, nodes ...int) {
-	c.t.Helper()
-	for _, i := range nodes {
-		c.await("a node to vote in a new epoch", func() bool { h := c.health(i); return h.Epoch == epoch && h.Voting })
-	}
-}
-
-// forget leaves a stopped node with no engine, no certificate, and no block above a height.
-func (c *committee) forget(i int, height uint64) {
-	c.t.Helper()
-	certificates, _ := filepath.Glob(filepath.Join(c.Nodes[i].StoreDir(), "archive", "*.certificates"))
-	for _, path := range append(certificates, c.Nodes[i].EngineDir(), filepath.Join(c.Nodes[i].StoreDir(), "checkpoints")) {
-		require.NoError(c.t, os.RemoveAll(path))
-	}
-	require.NoError(c.t, store.CutAfter(nil, c.Nodes[i].StoreDir(), height))
-}
 
 // The devices' last confirmations were signed by nodes 0, 1 and 2 and by two liars, who now deny them.
 // No node has kept a certificate, and 1 and 2 are away: the word of one archive in five must do.
@@ -84,15 +35,13 @@ func TestARecoveryKeepsAConfirmationThatOneArchiveHolds(t *testing.T) {
 	}
 	last := c.health(1).Applied
 	c.await("the blocks to spread", func() bool { return min(c.health(0).Applied, c.health(2).Applied) >= last })
-	action := c.recoveryAction()
 	c.Stop()
 	for i, height := range []uint64{confirmed.Height + 1, last, confirmed.Height + 1, denied, denied, denied, denied} {
 		c.forget(i, height)
 	}
 
-	c.orderRecovery(action, 0, 3, 4, 5, 6)
 	c.start(0, 3, 4, 5, 6)
-	c.awaitLog("the recovery is over")
+	c.recover(keepingAll, 1, 2)
 	c.start(1, 2)
 	c.awaitEpoch(1, 0, 1, 2, 3, 4, 5, 6)
 	require.Contains(t, c.log(1), "without its uncertified blocks")
@@ -101,110 +50,172 @@ func TestARecoveryKeepsAConfirmationThatOneArchiveHolds(t *testing.T) {
 	c.judge()
 }
 
-func TestLong_ARecoveryOrderedTwiceSurvivesRestartsUnderLoad(t *testing.T) {
-	c := startCommittee(t, 4, nil)
+// All the nodes are killed as the first reaches each step. Until they have taken an order up, that voids it.
+func TestLong_ARecoverySurvivesAKillAtAnyStepUnderLoad(t *testing.T) {
+	const crashes = "crashes on cue"
+	c := startCommittee(t, 4, map[int]string{0: crashes, 1: crashes, 2: crashes, 3: crashes})
 	c.trade()
-	action := c.recoveryAction()
-	c.Kill()
-	for _, n := range c.Nodes {
-		require.NoError(t, os.RemoveAll(n.EngineDir()))
-	}
-	first := c.orderRecovery(action, 0, 1)
-	c.orderRecovery(action, 2, 3)
-	for _, step := range []string{"recovering, on the stewards' order", "voting for a history", "signing the handover", "a new committee"} {
-		c.start(0, 1, 2, 3)
-		c.awaitLog(step)
+	for _, step := range []string{"endorsed an order to recover", string(recovery.TopicStance), "signing the handover of a recovery", "a new committee", "the recovery is over", "taking part"} {
+		epoch := c.newestRoster().Epoch()
 		c.Kill()
+		for i, n := range c.Nodes {
+			require.NoError(t, os.RemoveAll(n.EngineDir()))
+			c.cue(i, step)
+		}
+		c.freeze(0, 1, 2, 3)
+		c.start(0, 1, 2, 3)
+		order := c.draft(keepingAll)
+		c.await("a crash at: "+step, func() bool {
+			_ = c.give(0, order) // It may die before it answers.
+			return slices.ContainsFunc(c.Nodes, func(n *local.Node) bool { return n.PID() == 0 })
+		})
+		c.Kill()
+		for i := range c.Nodes {
+			c.cue(i, "")
+		}
+		c.start(0, 1, 2, 3)
+		c.signUntil(epoch+1, keepingAll)
+		c.awaitEpoch(epoch+1, 0, 1, 2, 3)
+		c.awaitSyncs(20)
 	}
-	c.start(0, 1, 2, 3)
-	c.awaitEpoch(1, 0, 1, 2, 3)
-	c.awaitSyncs(50)
-
-	for _, n := range c.Nodes {
-		require.NoError(t, recovery.Begin(n.Home, c.Roster, first, false))
-	}
-	c.Nodes[0].Kill()
-	c.revive(0)
 	c.dependOn(1)
-	require.EqualValues(t, 1, c.health(0).Epoch)
+	c.judge()
+}
+
+// signUntil has the steward sign again for as long as an epoch has not begun.
+func (c *committee) signUntil(epoch uint32, loss bool, without ...int) {
+	c.t.Helper()
+	c.await("signing again to help", func() bool {
+		ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
+		defer cancel()
+		if action, err := c.plan(ctx, loss, without); err == nil && action.Committee.Epoch == epoch {
+			_, _ = steward.SubmitRecovery(ctx, c.transport, c.Roster, c.signedOrder(action)) // An earlier order may win.
+		}
+		return c.newestRoster().Epoch() >= epoch
+	})
+}
+
+func TestLong_ACommitteeUnderTheFirstRulesRecoversInTheSameWay(t *testing.T) {
+	c := startCommitteeOf(t, local.Spec{Nodes: 4, Amend: func(h *protocol.Charter) { h.Rules = 1 }}, nil)
+	c.trade()
+	c.rebuild(0, 1)
+	c.start(0, 1)
+	c.recover(acceptingLoss)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	require.Equal(t, 1, c.newestRoster().Committee().Rules)
+	c.dependOn(3)
 	c.judge()
 }
 
 func TestLong_ARecoveryThatIsNotNeededCostsOnlyAnEpoch(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
-	c.orderRecovery(c.recoveryAction(), 0, 1, 2) // node 3 is never told, and runs on
+	c.recover(keepingAll, 3) // Node 3 is never told, and runs on.
 	c.awaitEpoch(1, 0, 1, 2, 3)
 	c.awaitSyncs(50)
 
-	// With too few operators the committee carries on, and the order is then an ordinary handover.
-	order := c.orderRecovery(c.recoveryAction(), 0)
+	// With too few operators the committee carries on, and the freeze can be undone.
+	c.freeze(0)
 	c.await("a node to stop", func() bool { return c.health(0).State == api.Recovering })
 	c.awaitSyncs(50)
-	_, err := c.client.SubmitOrder(c.ctx, order)
-	require.NoError(t, err)
-	c.awaitEpoch(2, 0)
+	require.False(t, fixture.Must(recovery.Thaw(c.Nodes[0].Home, c.newestRoster())))
+	c.awaitEpoch(1, 0)
 	c.dependOn(1)
 	c.judge()
 }
 
-// The others, with two liars, have the new epoch going before two operators give the order. Then the liars
-// fall silent, and no block can be decided without those two, one of whom had started the node without it.
-func TestLong_ARecoveryBringsBackNodesThatGetTheOrderLate(t *testing.T) {
+// The others, with two liars, have the new epoch going before two nodes hear of the order. One of those is empty, and
+// the other has lost its votes. Then the liars fall silent, and no block can be decided without both (bug 988).
+func TestLong_NodesThatAreLateForARecoveryStandInForThoseThatGoDown(t *testing.T) {
 	c := startCommittee(t, 7, nil)
-	m, action := c.enrol(), c.recoveryAction()
+	m := c.enrol()
 	c.Stop()
 	for _, n := range c.Nodes[:3] {
 		require.NoError(t, os.RemoveAll(n.EngineDir()))
 	}
-	order := c.orderRecovery(action, 2, 3, 4, 5, 6)
-	c.start(2, 3, 4, 5, 6)
+	c.rebuild(0)
+	c.freeze(0, 1, 2, 3, 4, 5, 6)
+	c.start(0, 1, 2, 3, 4, 5, 6)
+	order := c.draft(keepingAll)
+	c.Nodes[0].Pause()
+	c.Nodes[1].Pause()
+	c.carryOut(order)
 	c.awaitEpoch(1, 2, 3, 4, 5, 6)
 	require.NoError(t, m.sync(c.ctx))
 	c.Nodes[5].Kill()
 	c.Nodes[6].Kill()
 
-	require.NoError(t, recovery.Begin(c.Nodes[0].Home, c.Roster, order, false))
-	c.start(0, 1)
-	c.await("a node to sit out", func() bool { return c.logged(1, "will not vote on blocks in flight") })
-	require.NoError(t, recovery.Begin(c.Nodes[1].Home, c.Roster, order, false))
+	c.Nodes[0].Resume()
+	c.Nodes[1].Resume()
+	require.NoError(t, m.sync(c.ctx))
+	c.judge()
+}
+
+// No block can be decided without the empty node, which the order left out. It must wait, and a new order brings it back with nothing lost.
+func TestLong_AnEmptyNodeThatWasLeftOutIsBroughtBackByANewOrder(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	c.rebuild(0)
+	c.recover(keepingAll, 0)
+	c.awaitEpoch(1, 1, 2, 3)
+	require.NoError(t, m.sync(c.ctx))
+	c.Nodes[3].Kill()
+	c.start(0)
+	c.sitsOut(0)
+
+	c.recover(acceptingLoss, 3)
+	c.awaitEpoch(2, 0, 1, 2)
+	c.judge()
+}
+
+func TestLong_AnEmptyNodeThatWasLeftOutVotesOnceTheOthersHaveGoneOn(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	c.trade()
+	c.rebuild(0)
+	c.freeze(0)
+	c.recover(keepingAll, 0)
+	c.start(0)
+	c.await("the node to count again", func() bool { h := c.health(0); return h.Voting && h.Intact })
+	c.dependOn(3)
+	c.judge()
+}
+
+// Nodes 0 and 3 cannot call each other, and the order needs the word of both.
+func TestLong_AnAcceptedLossEndsThoughTwoOfItsNodesCannotReachEachOther(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	c.Stop()
+	deaf := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer deaf.Close()
+	for from, to := range map[int]int{0: 3, 3: 0} {
+		c.Nodes[from].Config.Dial = map[string]string{c.Nodes[to].Config.Listen.Peer: deaf.Addr().String()}
+		require.NoError(t, c.Nodes[from].SaveConfig())
+	}
+	c.rebuild(0, 1)
+	c.start(0, 1, 2, 3)
+	c.recover(acceptingLoss)
 	require.NoError(t, m.sync(c.ctx))
 }
 
 func TestLong_WipedNodesVouchForNothingUnlessTheLossIsAccepted(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
-	action := c.recoveryAction()
-	for _, n := range c.Nodes[:2] {
-		n.Kill()
-	}
-	require.NoError(t, c.Nodes[0].Wipe())
-	require.NoError(t, c.Nodes[1].Wipe())
-	c.orderRecovery(action, 0, 1, 2, 3)
+	c.Nodes[1].Kill()
+	c.rebuild(0, 1)
+	c.freeze(0, 1, 2, 3)
 	c.start(0, 1)
-	c.await("the wiped nodes to catch up", func() bool { return min(c.health(0).Certified, c.health(1).Certified) > 0 })
-	c.await("the others to vote", func() bool { return c.logged(2, "voting for a history") && c.logged(3, "voting for a history") })
-	archives := c.archives()
-	require.Equal(t, steward.TooFewArchives, protocol.CodeOf(archives.Check()))
-	require.False(t, c.logged(0, "voting for a history") || c.logged(1, "voting for a history"))
+	order := c.draft(acceptingLoss)
+	c.cannotDraft("have been wiped or put back", keepingAll)
+	plain := c.rival(order, func(a *protocol.Action) { a.Archives = nil })
+	for i, answer := range []string{"not intact", "not intact", endorsed, endorsed} {
+		c.tells(i, plain, answer)
+	}
 
-	action, err := archives.AcceptLoss()
-	require.NoError(t, err)
-	c.orderRecovery(action, 0, 1, 2, 3)
+	c.recover(acceptingLoss)
 	c.awaitEpoch(1, 0, 1, 2, 3)
 	c.await("every archive to count again", func() bool { return len(c.archives().Intact) == 4 })
 	c.dependOn(3)
 	c.judge()
-}
-
-func (c *committee) logged(i int, text string) bool { return strings.Contains(c.log(i), text) }
-
-// awaitLog waits for any node to say something.
-func (c *committee) awaitLog(text string) {
-	c.t.Helper()
-	c.await(text, func() bool {
-		return slices.ContainsFunc([]int{0, 1, 2, 3}, func(i int) bool { return c.logged(i, text) })
-	})
 }
 
 // Node 0 misses the handover, so only the liar can put its certificate together. It shows that to the stewards alone.
@@ -217,56 +228,41 @@ func TestLong_ARecoveryBringsTheHandoverThatOnlyALiarHeld(t *testing.T) {
 	go c.client.SubmitOrder(ordering, c.change(c.Roster.Charter.Nodes), c.Steward)
 	c.await("the liar to hold the certificate", func() bool { return c.health(3).Epoch == 1 })
 	giveUp()
-	action := c.recoveryAction()
+	shown := c.archives().Roster
 	c.Kill()
-	c.orderRecovery(action, 0, 1, 2)
+	c.freeze(0, 1, 2)
 	c.start(0, 1, 2)
+	action, _, err := steward.PlanRecovery(c.ctx, c.transport, shown, steward.Terms{Without: []string{c.Roster.Charter.Nodes[3].Name}})
+	require.NoError(t, err)
+	c.carryOut(c.signedOrder(action))
 	c.awaitEpoch(2, 0, 1, 2)
 	c.judge()
 }
 
 // Every node dies as it learns of the first recovery's handover, so the last block of that epoch is in no archive.
-func TestARecoveryFinishesTheOneBeforeIt(t *testing.T) {
+func TestLong_ARecoveryFinishesTheOneBeforeIt(t *testing.T) {
 	const crashes = "crashes on cue"
 	c := startCommittee(t, 4, map[int]string{0: crashes, 1: crashes, 2: crashes})
-	m, action := c.enrol(), c.recoveryAction()
-	c.Stop()
+	m := c.enrol()
+	c.Nodes[3].Stop()
 	for i := range 3 {
 		c.cue(i, "a new committee")
 	}
-	c.orderRecovery(action, 0, 1, 2)
-	c.start(0, 1, 2)
+	c.freeze(0, 1, 2)
+	c.tells(0, c.draft(keepingAll, 3), endorsed)
 	dead := func(n *local.Node) bool { return n.PID() == 0 }
 	c.await("a crash", func() bool { return slices.ContainsFunc(c.Nodes[:3], dead) })
-	first := c.Nodes[slices.IndexFunc(c.Nodes[:3], dead)]
 	c.Kill()
 
-	roster, err := membership.LoadRoster(first.Home)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, roster.Epoch())
-	action, _ = steward.Archives{Roster: roster}.Recover()
+	require.EqualValues(t, 1, c.newestRoster().Epoch())
 	for i := range 3 {
 		c.cue(i, "")
 	}
-	c.orderRecovery(action, 0, 1, 2)
+	c.freeze(0, 1, 2)
 	c.start(0, 1, 2)
+	c.recover(keepingAll, 3)
 	c.awaitEpoch(2, 0, 1, 2)
 	require.NoError(t, m.sync(c.ctx))
-}
-
-// withChange gives an empty archive a block that hands over to nodes, whom all the present ones cleared long ago.
-func (c *committee) withChange(i int, nodes []protocol.Node) {
-	order, founded := c.change(nodes), c.Roster.Charter.Founded
-	for _, n := range c.Nodes[:4] {
-		order.Clearances = append(order.Clearances, *order.Clear(c.Roster.Ledger, n.Key, founded))
-	}
-	command := fixture.Must(protocol.Verifier{Ledger: c.Roster.Ledger}.Verify(protocol.Command{Order: order}.Encode(c.Roster.Ledger)))
-	applied := ledger.New(c.Roster.Charter).Apply(1, founded, []*protocol.Verified{command})
-	require.NotNil(c.t, applied.Committee)
-	archive := fixture.Must(store.Open(c.Nodes[i].StoreDir(), store.Options{}))
-	require.NoError(c.t, archive.Append(&applied.Block, nil))
-	fixture.Must(archive.Sync())
-	require.NoError(c.t, archive.Close())
 }
 
 // Only node 3 has the change. It may be a liar that has kept the clearances, or the one honest node with a confirmed block.
@@ -274,23 +270,26 @@ func TestLong_ARecoveryHandsOverOnlyToNodesThatAreRunning(t *testing.T) {
 	for _, switchedOn := range []bool{false, true} {
 		t.Run(fmt.Sprint("switched on again: ", switchedOn), func(t *testing.T) {
 			c := startCommittee(t, 4, nil)
-			nodes, action := append(slices.Clone(c.Roster.Charter.Nodes[2:]), c.newcomer(), c.newcomer()), c.recoveryAction()
+			nodes := append(slices.Clone(c.Roster.Charter.Nodes[2:]), c.newcomer(), c.newcomer())
 			c.Stop()
 			for i := range 4 {
 				c.forget(i, 0)
 			}
 			c.withChange(3, nodes)
-			c.orderRecovery(action, 0, 1, 2, 3)
+			c.freeze(0, 1, 2, 3)
 			c.start(0, 2, 3)
 			const refusal = "hands over to nodes that are not running"
-			c.await("a verdict", func() bool { return c.logged(0, refusal) && c.logged(2, refusal) || c.logged(0, "a new committee") })
-			require.False(t, c.logged(0, "a new committee"), "the ledger went to nodes that are switched off")
+			c.await("a verdict", func() bool { return c.logged(0, refusal) && c.logged(2, refusal) })
+			c.cannotDraft("cannot all reach one block", keepingAll, 1)
 
 			if switchedOn {
 				c.start(4, 5)
-				c.awaitEpoch(1, 2, 3, 4, 5)
+				c.carryOut(c.draft(keepingAll, 1))
+				c.recover(keepingAll)
+				c.awaitEpoch(2, 2, 3, 4, 5)
 			} else {
 				c.start(1)
+				c.recover(keepingAll, 3)
 				c.awaitEpoch(1, 0, 1, 2, 3)
 			}
 			require.NoError(t, c.enrol().sync(c.ctx))

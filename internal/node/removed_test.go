@@ -97,23 +97,22 @@ func TestLong_ANodeCannotHaveItselfInvitedWhileItIsBeingRemoved(t *testing.T) {
 	}
 }
 
-// What a node offers in a recovery is a block too, and has payments if it is a handover that was already decided.
-func TestLong_APeerWithNoSeatIsOfferedNoBlockInARecovery(t *testing.T) {
+func TestLong_APeerWithNoSeatIsToldNothingInARecovery(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.enrol()
-	action, outsider, asked := c.recoveryAction(), fixture.Key("removed"), c.Roster.Charter.Nodes[0]
+	outsider, asked := fixture.Key("removed"), c.Roster.Charter.Nodes[0]
 	c.Nodes[0].Stop()
 	c.Nodes[0].Config.Seeds = map[protocol.PublicKey]string{protocol.PublicKeyOf(outsider): "127.0.0.1:1"}
 	require.NoError(t, c.Nodes[0].SaveConfig())
-	c.orderRecovery(action, 0)
+	c.freeze(0)
 	c.start(0)
 	askAs := func(key ed25519.PrivateKey) error {
 		mesh := fixture.Must(peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0"}))
 		defer mesh.Close()
-		_, err := mesh.Apart("recovery").CallAt(c.ctx, peer.ID(asked.Key), asked.Peer, "offer", []byte{0})
+		_, err := mesh.CallAt(c.ctx, peer.ID(asked.Key), asked.Peer, "frozen/tip", []byte{0})
 		return err
 	}
-	c.await("it to make its offer", func() bool { return askAs(c.Nodes[1].Key) == nil })
+	c.await("it to tell a peer where its archive ends", func() bool { return askAs(c.Nodes[1].Key) == nil })
 	require.Error(t, askAs(outsider))
 }
 

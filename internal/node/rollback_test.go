@@ -85,7 +85,7 @@ func TestLong_TheFirstDeviceToReturnStopsARolledBackCommittee(t *testing.T) {
 			c.await("the nodes to answer", func() bool { return len(c.archives().Lost) == 4 })
 			fixture.WantCode(t, shop.sync(c.ctx), protocol.RolledBack)
 
-			c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3)
+			c.recover(acceptingLoss)
 			c.awaitEpoch(1, 0, 1, 2, 3)
 			require.NoError(t, refilled.sync(c.ctx))
 			fixture.WantCode(t, forgetful.sync(c.ctx), device.Stranded)
@@ -99,7 +99,7 @@ func TestADeviceStopsACommitteeThatHasForgottenAHandover(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
 	rollBack := c.snapshot()
-	_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction()))
+	_, err := c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward)
 	require.NoError(t, err)
 	require.NoError(t, m.sync(c.ctx))
 	rollBack()
@@ -147,7 +147,7 @@ func TestLong_OnlyAnAcceptedLossVoidsTheProofOfARollback(t *testing.T) {
 	fixture.WantCode(t, late.sync(c.ctx), protocol.RolledBack)
 	c.awaitRolledBack()
 
-	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3)
+	c.recover(acceptingLoss)
 	c.awaitEpoch(2, 0, 1, 2, 3)
 	require.NoError(t, early.sync(c.ctx))
 	require.NoError(t, late.sync(c.ctx))

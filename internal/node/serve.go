@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,14 +24,18 @@ func (n *Node) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	forBrowsers, err := n.config.Home.Config.WebCertificate.TLS(n.config.Home.ACMEDir(), n.config.Log)
-	if err != nil {
-		return err
-	}
 	server, admin, listen := api.NewServer(service, n.pipeline.Gap, n.config.Log), n.monitor.AdminServer(), n.config.Home.Config.Listen
 	server.Refusing = n.pipeline.Refusing
+	n.pipeline.Gate.Watch(server.Queued)
+	ctx, cancel := context.WithCancel(ctx)
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	defer cancel()
 	devices := port{address: listen.API, serve: func(l net.Listener) error { return server.Serve(l, pinned) }}
-	browsers := port{address: listen.Web, serve: func(l net.Listener) error { return server.Serve(l, forBrowsers) }}
+	browsers := port{address: listen.Web, serve: func(l net.Listener) error {
+		keeping.Go(func() { n.monitor.Web.Run(ctx) })
+		return server.Serve(l, n.monitor.Web.TLS())
+	}}
 	// The operator's port is last, so that a node never says it is ready before devices can reach it.
 	err = servePorts(ctx, devices, browsers, port{address: listen.Admin, serve: admin.Serve})
 	return errors.Join(err, server.Close(), admin.Close())

@@ -76,15 +76,6 @@ func (tcp) Dial(ctx context.Context, address string) (net.Conn, error) {
 
 // A Mesh is one node's links to all of its peers.
 type Mesh struct {
-	*endpoint
-	prefix Topic // see Apart
-}
-
-// Apart returns a view of the mesh whose topics meet only those of a peer's view with the same name.
-func (m *Mesh) Apart(name string) *Mesh { return &Mesh{m.endpoint, Topic(name + "/")} }
-
-// An endpoint is what all views of a mesh share.
-type endpoint struct {
 	config   Config
 	tls      *tls.Config
 	listener net.Listener
@@ -108,6 +99,9 @@ type endpoint struct {
 	liveness  map[ID]*peerLiveness
 	senders   map[route]*Link
 	idle      map[route]*Link // kept from an earlier call
+
+	mirrors      map[ID]string
+	mirrorTopics []Topic
 }
 
 // A dialRecord is when a dial to a peer last connected, and when one that began after that last failed.
@@ -136,11 +130,11 @@ func Listen(config Config) (*Mesh, error) {
 		return nil, fmt.Errorf("listening for peers: %w", err)
 	}
 	door.LimitQueue(listener)
-	m := &Mesh{endpoint: &endpoint{
+	m := &Mesh{
 		config: config, tls: secure, listener: listener,
 		dials: map[ID]dialRecord{}, guests: map[ID]time.Time{}, acceptors: map[Topic]func(*Link){}, serving: map[ID]int{}, carrying: map[ID]int{},
 		senders: map[route]*Link{}, idle: map[route]*Link{}, sightings: map[sighting]netip.Addr{}, liveness: map[ID]*peerLiveness{},
-	}}
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.uplink = startUplink(m)
 	m.running.Go(m.listen)
@@ -182,7 +176,7 @@ func (m *Mesh) SetPeersAndSeeds(addresses, seeds map[ID]string) {
 		}
 	}
 	for _, link := range m.links {
-		if _, ok := m.addresses[link.Peer]; !ok {
+		if _, ok := m.addresses[link.Peer]; !ok && !m.isMirror(link.Peer) {
 			link.Close()
 		}
 	}
@@ -223,7 +217,6 @@ func (m *Mesh) Peers() []ID {
 func (m *Mesh) Accept(topic Topic, serve func(*Link)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	topic = m.prefix + topic
 	m.acceptors[topic] = serve
 	for _, link := range m.links {
 		if link.inbound && link.topic == topic {
@@ -255,6 +248,7 @@ func (m *Mesh) showOut(link *Link) {
 func (m *Mesh) admit(conn *tls.Conn, from route, trip time.Duration) {
 	m.mu.Lock()
 	_, known := m.addresses[from.peer]
+	known = known || m.isMirror(from.peer) && slices.Contains(m.mirrorTopics, from.topic)
 	serve := m.acceptors[from.topic]
 	stay := time.Until(m.guests[from.peer])
 	if !known && stay <= 0 || serve == nil || m.serving[from.peer] >= maxServing {
@@ -317,7 +311,7 @@ func (m *Mesh) IsCalledBy(id ID, topic Topic) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.ContainsFunc(m.links, func(l *Link) bool {
-		return l.inbound && l.Peer == id && l.topic == m.prefix+topic && l.Err() == nil
+		return l.inbound && l.Peer == id && l.topic == topic && l.Err() == nil
 	})
 }
 
@@ -348,12 +342,12 @@ func (m *Mesh) dialled(id ID, address string, began time.Time, trip time.Duratio
 func (m *Mesh) Dial(to ID, topic Topic) *Link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.dial(route{to, m.prefix + topic}, 0)
+	return m.dial(route{to, topic}, 0)
 }
 
 // dial is Dial after a pause, with the lock held.
 func (m *Mesh) dial(to route, pause time.Duration) *Link {
-	return m.dialAt(to, m.addresses[to.peer], pause)
+	return m.dialAt(to, cmp.Or(m.addresses[to.peer], m.mirrors[to.peer]), pause)
 }
 
 func (m *Mesh) dialAt(to route, address string, pause time.Duration) *Link {

@@ -15,7 +15,7 @@ func (m *Mesh) Open(to ID, topics ...Topic) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, topic := range topics {
-		r := route{to, m.prefix + topic}
+		r := route{to, topic}
 		if last := m.senders[r]; m.carrying[to] > 0 && (last == nil || last.Err() != nil && time.Since(last.opened) > reopenAfter) {
 			m.senders[r] = m.dial(r, 0)
 		}
@@ -25,13 +25,13 @@ func (m *Mesh) Open(to ID, topics ...Topic) {
 // Send queues a message for the peer's handler of topic, and never waits. Messages arrive in order,
 // but are lost if the peer is away or far behind: whatever matters must be sent again.
 func (m *Mesh) Send(to ID, topic Topic, message []byte) {
-	m.sender(route{to, m.prefix + topic}).Send(message)
+	m.sender(route{to, topic}).Send(message)
 }
 
 // SendAndWait is Send, but returns only once the message has left or is lost. It is for one goroutine at a time, for
 // each peer and topic.
 func (m *Mesh) SendAndWait(to ID, topic Topic, message []byte) {
-	if link := m.sender(route{to, m.prefix + topic}); link.Send(message) {
+	if link := m.sender(route{to, topic}); link.Send(message) {
 		_ = link.Drain()
 	}
 }

@@ -56,7 +56,7 @@ func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Ro
 	}
 	a.states, err = checkpointDigests(checkpointsIn(fsys, folder))
 	var indexErr error
-	a.Indexed, a.index, indexErr = history.Inspect(fsys, fsys.PathJoin(folder, indexFolder), reader.Height())
+	a.Indexed, a.index, indexErr = history.Inspect(fsys, fsys.PathJoin(folder, indexFolder), reader, reader.Height())
 	replayErr := Replay(ctx, a.ledger, verifiers, decodeBlocks(reader, 1), a.block)
 	if replayErr == nil {
 		replayErr = a.ledger.Check()

@@ -11,7 +11,7 @@ import (
 )
 
 // Copy brings the store in one folder up to the store in another, which may be in use, and returns
-// the copy's height. Only the archive is copied, and only what is new: the rest is made from it.
+// the copy's height. Only the archive is copied, and only what is new or damaged: the rest is made from it.
 //
 // Once the two are known to be of one history, and before any block is added, it shows ready the
 // epoch of the last block that it will add. That may be nil.

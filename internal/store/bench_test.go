@@ -59,6 +59,11 @@ func everydayBlock(height uint64, rng *rand.Rand, tips []uint64) (*protocol.Bloc
 		entries[i] = protocol.Entry{
 			To: 1 + protocol.AccountID(accounts*math.Pow(rng.Float64(), 3)), Amount: 1 + protocol.Amount(rng.IntN(5000)), Time: now.Std().Unix() - rng.Int64N(86400),
 		}
+		if rng.IntN(2) == 0 { // A payment is typed, or answers a till's request.
+			entries[i].GrantedAt = fixture.Founded
+		} else {
+			entries[i].Ref = "till-123456-eKq3x9TbwB7/2.50"
+		}
 	}
 	run := protocol.NewSegment(protocol.DeviceID(device), tips[device]+1, protocol.Hash{}, entries)
 	tips[device] = run.Last()

@@ -60,7 +60,7 @@ func TestAStartOnAFullDiskKeepsTheIndexAndTheCheckpoints(t *testing.T) {
 // If Pebble's Open fails, as it does on a full disk, it frees what a compaction that it has begun is using. That panics.
 func TestTheIndexBeginsNoCompactionUntilItIsOpen(t *testing.T) {
 	mem := vfs.NewMem()
-	index := fixture.Must(history.Open(mem, folder, 10, slog.New(slog.DiscardHandler)))
+	index := fixture.Must(history.Open(mem, folder, nil, 10, slog.New(slog.DiscardHandler)))
 	require.NoError(t, index.Close())
 	db := fixture.Must(pebble.Open(folder, &pebble.Options{FS: mem, DisableWAL: true, DisableAutomaticCompactions: true}))
 	for range 8 { // tables that overlap, so that a compaction is due
@@ -78,7 +78,7 @@ func TestTheIndexBeginsNoCompactionUntilItIsOpen(t *testing.T) {
 				return lastWrite
 			}
 			return nil
-		})), folder, 10, slog.New(slog.DiscardHandler))
+		})), folder, nil, 10, slog.New(slog.DiscardHandler))
 	}
 	_, err := open(syscall.ENOSPC)
 	require.ErrorIs(t, err, syscall.ENOSPC)

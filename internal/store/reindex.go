@@ -32,20 +32,20 @@ type feed struct {
 }
 
 type postingsAt struct {
-	height   uint64
+	block    *protocol.Block
 	postings []protocol.Posting
 }
 
 // Reindexing reports whether the index is far behind the ledger. A read of it is still right, but may wait for hours.
 func (s *Store) Reindexing() bool { return s.feed.behind.Load() }
 
-func (s *Store) index(height uint64, postings []protocol.Posting) error {
+func (s *Store) index(block *protocol.Block, postings []protocol.Posting) error {
 	s.feed.mu.Lock()
 	defer s.feed.mu.Unlock()
 	if !s.Reindexing() {
-		return s.History.Add(height, postings)
+		return s.History.Add(block, postings)
 	}
-	s.feed.tail = append(s.feed.tail[max(len(s.feed.tail)+1-maxTail, 0):], postingsAt{height, postings})
+	s.feed.tail = append(s.feed.tail[max(len(s.feed.tail)+1-maxTail, 0):], postingsAt{block, postings})
 	return s.History.Err()
 }
 
@@ -62,7 +62,7 @@ func (s *Store) Reindex(ctx context.Context, from Source) error {
 			return err
 		}
 		err := Replay(ctx, l, from.Verifiers, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
-			return s.check(s.History.Add(applied.Block.Height, applied.Postings))
+			return s.check(s.History.Add(&applied.Block, applied.Postings))
 		})
 		if err == nil {
 			err = s.check(s.meetAppend(l.Height()))
@@ -87,14 +87,14 @@ func (s *Store) Reindex(ctx context.Context, from Source) error {
 func (s *Store) meetAppend(added uint64) error {
 	s.feed.mu.Lock()
 	defer s.feed.mu.Unlock()
-	if len(s.feed.tail) > 0 && s.feed.tail[0].height > added+1 {
+	if len(s.feed.tail) > 0 && s.feed.tail[0].block.Height > added+1 {
 		return nil
 	}
-	for _, block := range s.feed.tail {
-		if block.height <= added {
+	for _, kept := range s.feed.tail {
+		if kept.block.Height <= added {
 			continue
 		}
-		if err := s.History.Add(block.height, block.postings); err != nil {
+		if err := s.History.Add(kept.block, kept.postings); err != nil {
 			return err
 		}
 	}

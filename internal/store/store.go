@@ -100,14 +100,14 @@ func (s *Store) openDerived(fsys disk.FS, index string, generation int) (err err
 	if err := dropCheckpointsAbove(s.checkpoints, s.Height()); err != nil {
 		return err
 	}
-	if s.History, err = history.Open(fsys, index, generation, s.log); err != nil || s.History.Height() <= s.Height() {
+	if s.History, err = history.Open(fsys, index, s.archive, generation, s.log); err != nil || s.History.Height() <= s.Height() {
 		return err
 	}
 	s.log.Warn("the history index has blocks that the archive has lost", "index", s.History.Height(), "archive", s.Height())
 	if err := errors.Join(s.History.Close(), history.Discard(fsys, index)); err != nil {
 		return err
 	}
-	s.History, err = history.Open(fsys, index, generation, s.log)
+	s.History, err = history.Open(fsys, index, s.archive, generation, s.log)
 	return err
 }
 
@@ -170,7 +170,7 @@ func (s *Store) Append(block *protocol.Block, postings []protocol.Posting) error
 		}
 		s.keeper.appended(len(record.Data))
 	}
-	return s.check(s.index(block.Height, postings))
+	return s.check(s.index(block, postings))
 }
 
 // Sync makes every block appended so far durable at once, and returns the durable height.

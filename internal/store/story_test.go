@@ -40,7 +40,9 @@ type chapter struct {
 	state       *ledger.Snapshot
 }
 
-var theStory = sync.OnceValue(func() *story {
+var theStory = sync.OnceValue(func() *story { return newStory(3, "") })
+
+func newStory(runLength uint64, ref string) *story {
 	s, rng := &story{Coop: fixture.New("store", 4)}, rand.New(rand.NewPCG(1, 1))
 	l, expires := ledger.New(s.Charter), fixture.Founded.Add(fixture.Lifetime)
 	open := protocol.Action{Kind: protocol.OpenAccounts}
@@ -56,8 +58,10 @@ var theStory = sync.OnceValue(func() *story {
 	for height := uint64(2); height <= top; height++ {
 		log := logs[height%members]
 		first := log.Last() + 1
-		for height > 1+members && log.Last() < first+2 {
-			log.Add(fixture.Spend(protocol.AccountID(1+rng.IntN(members+1)), protocol.Amount(1+rng.IntN(99))))
+		for height > 1+members && log.Last() < first+runLength-1 {
+			e := fixture.Spend(protocol.AccountID(1+rng.IntN(members+1)), protocol.Amount(1+rng.IntN(99)))
+			e.Ref = ref
+			log.Add(e)
 			s.spends++
 		}
 		commands := [][]byte{log.Sync(first, log.Last(), protocol.Request{Number: height, Demand: protocol.Demand{Need: 1}})}
@@ -67,7 +71,7 @@ var theStory = sync.OnceValue(func() *story {
 		s.apply(l, commands...)
 	}
 	return s
-})
+}
 
 func (s *story) apply(l *ledger.Ledger, commands ...[]byte) {
 	var verified []*protocol.Verified

@@ -10,7 +10,7 @@ Found by: the review of 13a9591.
 
 **Fix.** A device's runs are kept in one slice for each 1,500 entries of its log, which bounds the work of adding one as well.
 
-**Test.** `TestLong_ForgettingOneDevicesRunsDoesNotHoldUpBlocks`.
+**Test.** `TestLong_OneDevicesMillionRunsDoNotHoldUpBlocks`. The cache has since been [removed](../index-by-payee.md), and with it the step that aged its runs.
 
 **Cost.** A second look in a map, for some runs.
 

@@ -11,7 +11,7 @@ A liar has no allowance, so by reading it could have kept a node's whole queue a
 
 **Fix.** That limit is gone. A device's runs are kept in one slice for each 1,500 entries of its log, so adding or forgetting one moves at most 1,500 others. The same lookup took 13 ms, and 9 ms again.
 
-**Test.** `TestALongRunIsNotDecodedAgainHoweverManyItsDeviceHas`. The test of 203 passes unchanged.
+**Test.** `TestAQueryReadsAnAccountsOwnLongRunOnceHoweverManyRunsItsDeviceHas`, since the cache was [removed](../index-by-payee.md). The test of 203 passes unchanged.
 
 **Cost.** Finding a run that is not its device's latest may take a second look in a map.
 

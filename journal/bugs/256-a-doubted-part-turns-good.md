@@ -10,7 +10,7 @@ Found by: the tester who attacked the fix of 274, at 37352486.
 
 **Fix.** It does so only for the whole amount. For any other it says that the bill could not be added up.
 
-**Tests.** `TestLong_ADoubtedPartWithNoSumDoesNotTurnGoodWhenItIsConfirmed`, which alters the program's answer to what that fault gives.
+**Tests.** `TestLong_ADoubtedPartDoesNotTurnGoodWhenItIsConfirmed`, which alters the program's answer to what that fault gives.
 
 **Cost.** None.
 

@@ -16,6 +16,6 @@ Found by: the tester of the clients, at c0794c05.
 
 **What failed on the way.** The first version doubted an exact payment too, and `TestAKeptReceiptDoesNotFailIfItsPartsCannotBeAddedUp` failed.
 
-**In a browser.** `TestLong_APartIsNotCalledGoodWhenItsBillCannotBeAddedUp` closes the database just after the receipt is kept, and reads the screen in both languages.
+**In a browser.** `TestLong_APartIsAddedUpThoughTheStorageFailsNext` closes the database just after the receipt is kept, and reads the screen in both languages.
 
 **Tester.** A part of 5.00 towards 50.00 with no other doubt was never called the whole sale (Chromium on a really full disk or with a flush failed, Firefox on a full disk, the command line with writes failed in turn and on a disk that kept filling), and both tests fail without the fix. The page's "one payment of exactly what was asked needs no sum" was untrue of the rest of a bill: 1.00 was called good with no word of a doubtful 49.00, in 20 of 80 runs on a full disk, and in 0 of 80 once that was mended ([276](276-the-rest-of-a-bill-with-no-sum.md)). Its "such an answer has the doubt `not_added_up`" is untrue of a part that the till cannot check: with the browser's quota used up, that showed no sum, and turned into "This payment is good" once it was confirmed, in 5 of 5.

@@ -20,3 +20,6 @@ Nor can the ledger refuse a tampered phone that hands over such spends after the
 **Test.** `TestACapHoldsADeviceThatAlreadyHasAGrant`, which is expected to fail.
 
 **Second reader.** The argument holds, by reading, and the test fails as stated. One part of the harm needed no signal: `device cap` said "Done" as if the cap held at once. It now says that the device can still pay all that it carries until it syncs, which is no fix.
+
+**What is shown.** `balance`, `status` and the lists still said "capped at 20.00 a day", or nothing at all. They, the console and the wallet now show such a cap as pending, with what the device can still pay.
+That needed no new field: a cap is pending exactly while the device's live escrow is above it. Tested by `TestCappedDeviceCarriesNoMore` and `TestLong_ALoweredLimitACapAndAClosingShowWhatIsStillOut`.

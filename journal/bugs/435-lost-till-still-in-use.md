@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the author of the fixes of 401, 403 and 408.
 
@@ -27,7 +27,9 @@ This bug's test then passed. But seven others failed, all of which have a succes
 That is world 2. Every member who replaced a phone would, for at least two weeks, be told of each typed payment that it may have been counted already, even with signal and once it was paid, and no device could ever refund those.
 A shorter lease moves that to world 1: every stall that is without signal for longer. We judged either worse than the bug, which needs a device that its member has given up for lost to go on serving customers, and did not keep it.
 
-**Test.** `TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood`, which is expected to fail.
+**Test.** `TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood`.
 
 **Second reader.** The three worlds hold, by reading, and for refunds too. World 2 rests on [money.md](../../docs/money.md#a-receipt), which says that the successor takes over, and not on R3 alone, since `wrong_till` is a listed doubt. A successor that never took a typed payment would keep R3, at the price of doubting them all for ever, which is a weaker promise and no fix.
 A later reader looked for something that the old device could be shown with no signal, and found nothing: no receipt or request certifies that another device is lost, and one that names a newer till is also what an account with two tills has.
+
+**Fix.** We took the lease after all, since a true doubt is better than a false "good". Three things make it cheaper than the first attempt. The ledger records when a lost device's turn ends, so the wait counts from the report, and a device that retires causes none. A payment that no device may refund is offered as a plain payment. And payments that name a receive-only till need no wait. Seven tests in which a successor takes typed payments at once now have the old device retire; what they demand of the successor is unchanged.

@@ -16,7 +16,7 @@ A part's receipt moves to a third, on [the shelf](../../docs/device.md#the-shelf
 One that moved before an accepted loss counts as pending, unless the history has it.
 
 **Tests.** `TestATillDoesNotKeepThePartsOfAPaidBillForGood`, `TestATillThatDiesWhileItShelvesAPartStillKnowsWhatItAskedFor`, `TestAPartStaysInTheRecordUntilTheShelfHasIt`, `TestAfterALossAPartOnTheShelfIsPaidOnlyIfTheHistoryHasIt`,
-`TestWhatIsOwedOnManyOldBillsIsListedThoughOnlyTheShelfKnowsOfIt`, `TestATableKeepsEveryTextAndNoListOfItGrowsLarge`, `TestATableLosesNothingIfItsProgramDiesInASplit`, `TestATableNeverWritesOverWhatItCannotRead`, `TestAWalletKeepsEveryNoteButNotInOneList`.
+`TestWhatIsOwedOnManyOldBillsIsListedThoughOnlyTheShelfKnowsOfIt`, `TestATableKeepsEveryTextAndNoListOfItGrowsLarge`, `TestATableLosesNothingIfItsProgramDiesInASplit`, `TestATableNeverWritesOverWhatItCannotRead`, `TestAnOpenBillKeepsItsNoteLongAfterItsReceiptHasLapsed`.
 With no part moved, the first failed, and with no list split, the last. In one trial, a wallet in Chromium took 1,800 notes, split their list, and opened again.
 The tests bound what is in the record and in each list. A process's memory was not measured.
 
@@ -30,7 +30,7 @@ Refused receipts are still kept in the record for good, as evidence.
 
 - `payments` held every bill that was ever paid in parts. It now takes about 4,000 parts at a time, and reads the history again for each such share. See `TestListingWhatIsOwedDoesNotHoldEveryBillThatWasPaidInParts`, which was this page's failing test.
 - The wallet's export made the whole history as one text. It now makes about 50,000 rows at a time, which the browser joins in a Blob, and reads the newer pages again for each.
-  See `TestALongHistoryIsExportedInSpansThatMakeUpTheWhole`. A browser's memory was not measured. Spans go by the payers' dates, so in so long a file a row whose payer's clock was wrong may be out of order.
+  See `TestALongHistoryIsExportedInStepsThatMakeUpTheWhole`. A browser's memory was not measured. Spans go by the payers' dates, so in so long a file a row whose payer's clock was wrong may be out of order.
 
 **Second reader.** Mended `payments` and the export, as above, and found that the receipts of parts are kept for good.
 

@@ -15,7 +15,7 @@ After a loss, the hand-ins are fetched one at a time, for each batch. A receipt 
 Any other receipt that is pending after a loss no longer promises that handing it in is enough, since its payer's earlier entries may be lost too.
 
 **Tests.** `TestAfterALossABusyTillCanHandInEveryReceiptAgain`, `TestATillThatDiesWhileItShelvesHandInsLosesNone`, `TestAShelfThatCannotBeWrittenStopsNoSaleAndLosesNoHandIn`, `TestAReceiptWhoseHandInIsLostSaysThatItNeedsItsPayer`,
-`TestAfterALossATillHandsInFromItsFolderAndWaitsForPayersOnlyIfThatIsDamaged`, `TestAfterALossABusyWalletHandsInItsOldSalesOrSaysThatTheyNeedTheirPayers`, `TestLong_ATillKeepsEveryHandInOfAPaidReceiptButNotInItsRecord`.
+`TestAfterALossATillHandsInFromItsFolderAndWaitsForPayersOnlyIfThatIsDamaged`, `TestAfterALossABusyWalletHandsInItsOldSales`, `TestLong_ATillKeepsEveryHandInOfAPaidReceiptButNotInItsRecord`.
 With pages never read back, each of the short ones failed.
 
 **Tests whose demands changed.**
@@ -29,5 +29,5 @@ With pages never read back, each of the short ones failed.
 **Cost.** Disk for a grant's lifetime of hand-ins, which by the table in 463 is 60 to 430 MiB for 280,000 sales. Free pages are used again, but not deleted. Each hand-in that is fetched reads a whole page.
 The record has a new kind of part, which an older build refuses. The receipts themselves are still in memory for a grant's lifetime.
 
-**Second reader.** In `TestLong_AfterALossALockedWalletHandsInASaleFromItsShelf`, Chromium stores a page encrypted, is locked and killed, and hands a sale in from that page after a loss. It fails if pages are never read back.
+**Second reader.** In `TestLong_AfterALossALockedWalletHandsInASaleThatHadSettled`, Chromium stores a page encrypted, is locked and killed, and hands a sale in from that page after a loss. It fails if pages are never read back.
 A page that did not fit filled the disk ([480](480-a-page-that-does-not-fit-fills-the-disk.md)). The three changed tests are as strict. Under the race detector on a crowded machine, the long one's slowest sync took under a second of its minute.

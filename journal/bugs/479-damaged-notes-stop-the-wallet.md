@@ -10,7 +10,7 @@ Found by: a second reader of the fix of 436.
 
 **Fix.** The wallet goes on without the damaged list, and shows the notice of [478](478-a-shelf-that-cannot-be-read.md) each time that it is opened and meets it.
 
-**Test.** `TestAWalletWhoseNotesOrDatesAreDamagedSaysSoAndGoesOn`, seen to fail first.
+**Test.** `TestAWalletThatHasLostAnyPageSaysSoAndGoesOnButCallsNoOldReceiptGood`, seen to fail first.
 
 **Cost.** A new note or date that belongs in a damaged list is not kept.
 

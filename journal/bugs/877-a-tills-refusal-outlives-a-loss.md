@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7.
 
@@ -10,8 +10,6 @@ Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7.
 
 **The attempt.** We had `doubtThePast` make refused receipts pending too. The test below then passed, but a refusal that the loss had left true went wrong in two ways. Until its next sync, the till said of it "it was confirmed", and that the payer must not pay again. And when it was refused again it had lost its payer's name, since a grant from an earlier epoch proves none. So every loss would damage the evidence of every earlier cheat. We did not keep it.
 
-**Left to try.** Keep the refusal as it is, look the receipt up once after each loss, and change it only if it is paid. That needs a new mark in the device's record. To hand it in again, the till must also keep its stretches, which it drops on refusal.
+**Test.** `TestATillNoLongerRefusesASaleThatIsPaidAfterALoss` in `client`.
 
-**Test.** `TestATillNoLongerRefusesASaleThatIsPaidAfterALoss` in `client`, which is expected to fail.
-
-**Meanwhile.** After a loss, look for a refused sale in the statement before asking the payer or the stewards for it.
+**Fix.** A refusal is now a fact with a stamp, like a confirmation ([the table of sales](../table-of-sales.md)). After a loss the receipt is pending, and the next sync asks again and hands it in. If it is refused again for the same reason, it keeps its payer's name, and is not reported twice. A refused receipt still keeps no stretches, so a very long one then waits for its payer.

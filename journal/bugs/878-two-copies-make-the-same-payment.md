@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7.
 
@@ -10,6 +10,6 @@ Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7.
 
 **The attempt.** We had `stopAsCopy` refuse only the entries beyond the tip, and ask about the one at it. The test below then passed, but `TestARestoredCopyStopsPaying` and `TestARestoredCopyAsksWhichOfItsPaymentsItsOriginalHandedOver` failed. The usual case, a restored backup whose payment really has lost its number, was no longer told so by the answer that stopped it. That payment stayed saved until a further read. We did not keep it, since it delays a true warning in the usual case to mend a rare one.
 
-**Left to try.** Refuse at once only if the entry before the tip is known to be shared, and otherwise ask. That still changes what the second of those tests demands.
+**Test.** `TestACopyDoesNotRefuseAPaymentThatTheOtherCopyMadeToo` in `client`.
 
-**Test.** `TestACopyDoesNotRefuseAPaymentThatTheOtherCopyMadeToo` in `client`, which is expected to fail.
+**Fix.** A copy refuses an entry for good only if it knows that the logs agree up to the one before. It asks about every other by its own hash. Entries beyond the ledger's tip are shown as refused at once, which keeps the early warning, but are asked about until the ledger has an entry with their number. The cost is one read in each sync of a stopped copy.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the author of the fix of 295.
 
@@ -13,4 +13,6 @@ This is what is left of [295](295-the-history-leaves-out-its-newest-sale.md). Th
 **What was tried.** The first screen was made to choose pages as the history does, by their latest date of any kind. This bug's test then passed. But after every change it then reads the whole of a batch that has just been confirmed:
 104 ms against 20 ms for 2,000 lines, natively on a busy server. That was not kept. A bound on the pages would only move the fault to a larger batch.
 
-**Test.** `TestTheFirstScreenListsTheNewestSaleThoughItsPayersClockWasSlow` in `web/internal/wallet`, expected to fail.
+**Fix.** [The table of sales](../table-of-sales.md) is in the order of the dates that the screens show, so the first screen reads the same rows as the history.
+
+**Test.** `TestTheFirstScreenListsTheNewestSaleThoughItsPayersClockWasSlow` in `web/internal/wallet`.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fixes of 292 and 293, at 5ceb95e7.
 
@@ -14,4 +14,6 @@ A member can bring that about on purpose, with payments of 0.01, and it lasts un
 **What was tried.** A page was made to note only its confirmations. This bug's test then passed, and `TestAReceiptThatWasDatedAheadIsNotNewWhenItsDateComes` failed: the search for a repeated receipt goes by the payer's date. That was not kept.
 The remedy is a second date on each page, and a second kind of search. That changes how a sale is judged, and has not been written.
 
-**Test.** `TestASaleReadsNoOldPageThoughAPaymentOnItIsDatedAhead` in `web/internal/wallet`, expected to fail.
+**Fix.** [The table of sales](../table-of-sales.md) finds a bill's parts and a repeated receipt by indexes, and never by a payer's date.
+
+**Test.** `TestASaleReadsNoOldPageThoughAPaymentOnItIsDatedAhead` in `web/internal/wallet`.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fixes of 292 and 293, at 5ceb95e7.
 
@@ -13,4 +13,6 @@ This came with the fix of [295](295-the-history-leaves-out-its-newest-sale.md). 
 **What was tried.** It was made to read older pages only for the four rows that it lists. This bug's test then passed. But the till notices payments in the same list.
 A sale that was followed by 600 older payments and five newer ones was then left out of it, so the till would have gone on asking for what was paid. That was not kept.
 
-**Test.** `TestTheFirstScreenReadsFewPagesAfterManyPayersHadNoSignal` in `web/internal/wallet`, expected to fail.
+**Fix.** The first screen reads the newest 50 rows of [the table of sales](../table-of-sales.md). The till notices a payment by its bill, and no longer looks in that list.
+
+**Test.** `TestTheFirstScreenReadsFewPagesAfterManyPayersHadNoSignal` in `web/internal/wallet`.

@@ -21,4 +21,4 @@ That has since been mended, as said above.
 
 A second tester attacked the second version on seven real nodes at 7f668970. The payments ended confirmed, with no notice, after a refill that the loss took, on a second retirement, with `--anyway`, after `device lost`, and after twenty attempts to kill it on the way; a refusal that was still true stayed, and the new test fails with the change taken out. But if the device also holds a receipt that cannot be paid yet, `device retire` stops at `receipts_waiting` with the shop paid 30.00, and prints "Not paid" for it, six times of six. The first version got that case right, and a later sync mends it. That too has been mended.
 
-A third tester attacked the third version on seven real nodes at d5399f5d. When retiring stopped at a waiting receipt, the payments ended confirmed with no "Not paid" notice, six times of six, and also after `device lost`, after fifteen attempts to kill it, in a race with the shop, and for a payment that had bounced; refusals that were still true stayed, and the new test fails with the change taken out. One narrower case remains, which the first version had too: if a later payment needs the grant that the loss took, `device retire` ends with `ahead`, and a second run pays an earlier payment that had bounced, yet prints "Not paid" for it, five times of five. A third run takes that back, and `sync` in place of retiring gets it right. That case has not been mended.
+A third tester attacked the third version on seven real nodes at d5399f5d. When retiring stopped at a waiting receipt, the payments ended confirmed with no "Not paid" notice, six times of six, and also after `device lost`, after fifteen attempts to kill it, in a race with the shop, and for a payment that had bounced; refusals that were still true stayed, and the new test fails with the change taken out. One narrower case remains, which the first version had too: if a later payment needs the grant that the loss took, `device retire` ends with `ahead`, and a second run pays an earlier payment that had bounced, yet prints "Not paid" for it, five times of five. A third run takes that back, and `sync` in place of retiring gets it right. That case went with [the table of sales](../table-of-sales.md): a notice is no longer shown while a loss has put its refusal in doubt, however retiring ends.

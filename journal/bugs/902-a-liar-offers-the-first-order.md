@@ -24,7 +24,7 @@ Each was given one step: if the liar's offer is passed over, the stewards leave 
 `TestLong_AnOrderThatWasDecidedWinsOnceItsArchiveHasBeenCopied` holds the honest case. The model accepts no loss, so it does not cover this.
 
 **Cost.** Availability. The nodes that an order names must all end up with that same order. And if a submitted order was decided, no certificate of it survives, and only one or two archives have its block, the recovery waits.
-That is open as [985](985-a-submitted-order-stops-an-accepted-loss.md). [The runbook](../../docs/operations.md#if-it-does-not-finish) has a way on that loses nothing (see [917](917-the-remedy-of-902-halts.md) and [944](944-a-submitted-order-begins-its-epoch-twice.md)). The loss must then be accepted again. No format changed.
+That is open as [985](985-a-submitted-order-stops-an-accepted-loss.md). [The runbook](../../docs/operations.md#recover-a-stopped-committee) has a way on that loses nothing (see [917](917-the-remedy-of-902-halts.md) and [944](944-a-submitted-order-begins-its-epoch-twice.md)). The loss must then be accepted again. No format changed.
 
 **What is left.** A liar could do the same with a change of committee: [948](948-a-liar-offers-a-change.md). It still can with a first order that already has its votes: [986](986-a-held-back-nomination.md).
 

@@ -1,8 +1,10 @@
-Status: open
+Status: fixed
 
 Found by: the author of the fix of 798. Its tester saw the nickname on the screen after paying.
 
 # 903: A wallet that has not heard of an accepted loss shows a lost member's name for the newcomer
+
+**Fixed by [vacant numbers](../vacant-numbers.md),** the last idea below. Its two tests now pass. That page names the three cases in which a number can still be given again. The rest of this page is from before the fix.
 
 This is what is left of [798](798-names-across-a-loss.md).
 

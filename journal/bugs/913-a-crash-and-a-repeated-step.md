@@ -1,8 +1,10 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fix of 955, at 10c839dc.
 
 # 913: A crash as a recovery ends, and a repeat of `recover --restored`, make a node sit out
+
+**Fixed by [the restart](../restart.md).** Saying that a disk was put back is no longer a step of the recovery. A node keeps its right to vote across a crash, and repeating `freeze` or `order submit` takes nothing away. `TestLong_ARestoredNodeVotesThoughItCrashedDuringTheRecoveryAndItsStepWasRepeated` in `internal/node` holds it. The rest of this page describes the recovery that was replaced.
 
 The fix of [955](955-a-used-order-on-a-rebuilt-machine.md) caused this. It is kept, since 955 was a fork. This costs a halt, and no wrong answer. It breaks the runbook's promise that any step can be repeated, as [947](947-repeating-restored-on-a-stopped-node.md) does.
 

@@ -1,8 +1,10 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fix of 955, at 37352486. The tester who attacked the fix of 902 found it too, at the same commit, as 987.
 
 # 916: An empty node that is given the winning order afterwards still sits out
+
+**Fixed by [the restart](../restart.md).** Every draft names the same tickets, and nodes pass orders on, so they vote whichever wins. `TestLong_EmptyNodesVoteWhicheverOfTwoOrdersWins` in `internal/node` holds it. The rest of this page describes the recovery that was replaced.
 
 The fix of [955](955-a-used-order-on-a-rebuilt-machine.md) caused this. We keep that fix, since a fork is worse than a halt.
 
@@ -11,7 +13,7 @@ The runbook said to give them the winning order too, and that used to bring back
 
 **Cause.** The nodes were in time, but the file that says so goes with the order that lost. Once the recovery is over, they cannot be in time again.
 
-**The way on.** Draft a new order, as [the runbook](../../docs/operations.md#if-it-does-not-finish) now says. With fewer than five intact nodes it must accept a loss, although none need follow.
+**The way on.** Draft a new order, as [the runbook](../../docs/operations.md#recover-a-stopped-committee) now says. With fewer than five intact nodes it must accept a loss, although none need follow.
 
 **What was tried.** A node stayed in time after its order had lost. This bug's test then passed, but the ledger forked, in the story on [956](956-a-change-wins-a-recovery.md)'s page with a submitted order to recover in place of the change.
 That order had begun its epoch, and 20 blocks were confirmed. Two of four nodes were rebuilt, and the others had the order's block and no certificate. Under a stale order that accepted a loss, the two were in time, and the submitted order won again.

@@ -1,8 +1,10 @@
-Status: open
+Status: fixed
 
 Found by: the author of the fix of 955.
 
 # 943: A used order that accepts a loss can be carried out again
+
+**Fixed by [the restart](../restart.md).** An order now names each node's ticket, which dies with its process, so no order works at a second disaster. `TestLong_AUsedOrderAcceptsNoSecondLoss` in `internal/node` holds it. The rest of this page describes the recovery that was replaced.
 
 This is what is left of [955](955-a-used-order-on-a-rebuilt-machine.md). A plain order cannot do it alone.
 

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fix of 945, at f3f5a542. The cause is older than that fix.
 
@@ -13,8 +13,9 @@ Nothing is confirmed, so there is no fork. Three disks are lost, so the committe
 But intact nodes could then not join beside nodes that sat out. `TestLong_ANodeThatLostItsVotesSitsOutTheHeightInFlight` failed, and so did the stories of [956](956-a-change-wins-a-recovery.md) and [986](986-a-held-back-nomination.md), where the intact nodes no longer voted. That was not kept.
 A tester who attacked that version found that a node with a damaged block log vouches for the snapshots in the same way, in both of two runs, and that the attempt did not cover it.
 
-**What could close it.** Such a report could let a node vote, but not answer. That needs a mark in the report, and a second round of asking. It has not been built.
+**Fix.** A node answers and co-signs no query until two blocks have been certified above the highest that it knew of when it joined. That takes a quorum that votes, which old and empty disks do not make.
+One block would not do, since votes that were saved on the old disks can decide it. A starting node calls for those blocks, so an idle committee does not wait for its heartbeat.
 
-**What to do.** Start a snapshot only while all its peers are ready and in reach, as the runbook says, or give it an order to recover first.
+**Cost.** Two or three empty blocks at each start and handover. A committee that cannot decide a block answers no query after a restart.
 
-**Test.** `TestLong_AnEmptyNodeDoesNotVouchForOldDisks` in `internal/node`, expected to fail.
+**Test.** `TestLong_AnEmptyNodeDoesNotVouchForOldDisks` in `internal/node`.

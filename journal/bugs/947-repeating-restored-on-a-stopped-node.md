@@ -1,8 +1,10 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fix of 778, and a reader who saw that the runbook had been given an exception for it.
 
 # 947: Repeating `recover --restored` on a stopped node makes it sit out
+
+**Fixed by [the restart](../restart.md).** Saying that a disk was put back is now a command of its own, and no step of the recovery. Repeating the steps changes nothing. `TestLong_RepeatingEveryStepAfterARecoveryChangesNothing` in `internal/node` holds it. The rest of this page describes the recovery that was replaced.
 
 This is what is left of [778](778-repeating-step-2.md). The runbook promises that any step of a recovery can be repeated. It costs a halt, and no wrong answer.
 

@@ -13,7 +13,7 @@ No device is told of a loss. One that syncs with a later confirmation stops ever
 **Fix.** The rule of 902 now covers every handover but that of the node's own order: under an order that accepts a loss, it counts only once f+1 peers offer it. That removes an exception.
 
 **Cost.** If a change really was decided, has no certificate in reach, and is in f archives or fewer, the recovery now waits, with no liar. The stewards cannot tell that from a lie, since every cleared change was submitted.
-They must leave that node out, and may lose the handover, or copy its archive, and then accept the loss again. [The runbook](../../docs/operations.md#if-it-does-not-finish) says so. For that reason the fix was at first not built; but a halt that says why is better than a wrong answer. It is open as [985](985-a-submitted-order-stops-an-accepted-loss.md).
+They must leave that node out, and may lose the handover, or copy its archive, and then accept the loss again. [The runbook](../../docs/operations.md#recover-a-stopped-committee) says so. For that reason the fix was at first not built; but a halt that says why is better than a wrong answer. It is open as [985](985-a-submitted-order-stops-an-accepted-loss.md).
 
 **Narrower ways.** In each, an earlier order to recover still wins:
 

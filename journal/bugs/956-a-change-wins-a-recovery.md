@@ -1,8 +1,10 @@
-Status: open
+Status: fixed
 
 Found by: the author of the fix of 750, who recorded it as a cost.
 
 # 956: The committee can stay stopped if a change of committee wins its recovery
+
+**Fixed by [the restart](../restart.md).** The draft now says that it only finishes the change, the nodes stay frozen, and a second order restarts the new committee. That second round of signatures remains, for the reason that this page gives. It is a step of the runbook, and no longer an unexplained halt. `TestLong_AChangeThatWasUnderWayIsFinishedAndItsCommitteeIsThenRecovered` in `internal/node` holds it. The rest of this page describes the recovery that was replaced.
 
 **How it shows.** A change of committee is decided just as nodes lose their data, so some archive ends in its block. The stewards order a recovery, and that history wins, as it must if the block may have been confirmed.
 Every empty or restored node then logs `the order to recover is stale` and sits out, although it had the order in time and has never voted in the new epoch.
@@ -13,7 +15,7 @@ Nothing is lost, no answer is wrong, and devices go on paying.
 **Cause.** The fix of [750](750-a-stale-draft-restarts-a-forgetful-committee.md). A node whose archive is not intact votes at once only if the handover names an order that it was given. A change's handover names none, and a nomination has nothing fresh in it.
 So the node cannot tell this change from an old one, replayed to a stale order, after which it has voted and forgotten. We keep that fix, since a fork is worse than a halt.
 
-**The way on.** `status` shows the next epoch, but no quorum. Draft a new order and start over, as [the runbook](../../docs/operations.md#if-it-does-not-finish) says. The nodes that sat out are still not intact, so with more than two of them that order must accept a loss, although none need follow.
+**The way on.** `status` shows the next epoch, but no quorum. Draft a new order and start over, as [the runbook](../../docs/operations.md#recover-a-stopped-committee) says. The nodes that sat out are still not intact, so with more than two of them that order must accept a loss, although none need follow.
 
 **What was tried.** A node voted at once, whatever the handover named, if it had heard from every node that its order names that the recovery was still under way.
 This bug's test then passed, but the ledger forked. The change had been confirmed, and syncs after it. Two of four nodes were emptied, and the other two had the change's block and no certificate, as a node that lags and a liar may.

@@ -1,8 +1,10 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fix of 902, at 37352486.
 
 # 985: An order that was submitted can keep an accepted loss from ending, with no liar
+
+**Fixed by [the restart](../restart.md).** The stewards' order finishes a change that even one archive holds, and a second restarts its committee. If that change would let the ledger go on without the frozen nodes, and at most f archives hold it, the nodes refuse at once, and tell the stewards to leave those archives out. No order to recover goes through consensus any more. `TestLong_AChangeThatWasUnderWayIsFinishedAndItsCommitteeIsThenRecovered` in `internal/node` holds it. The rest of this page describes the recovery that was replaced.
 
 The fix of [902](902-a-liar-offers-the-first-order.md) caused this, and that of [948](948-a-liar-offers-a-change.md) extends it to a change of committee. We keep both, since a wrong answer is worse than a halt.
 
@@ -15,7 +17,7 @@ The simulation meets it with a change of committee. In seed 9190823, at 820dc5dc
 
 **Cause.** Under an order that accepts a loss, a node votes for another order's handover only once f+1 peers offer it. The two that hold it vote for nothing else, since a device may have its certificate.
 
-**The way on.** Copy a holder's archive to nodes that lost theirs, as [the runbook](../../docs/operations.md#if-it-does-not-finish) says, which loses nothing. Then accept the loss again, whichever order wins.
+**The way on.** Copy a holder's archive to nodes that lost theirs, as [the runbook](../../docs/operations.md#recover-a-stopped-committee) says, which loses nothing. Then accept the loss again, whichever order wins.
 The block may be a liar's, or its epoch may have gone on and been forgotten, and its handover accepts no loss. So empty and restored nodes may sit out until then ([944](944-a-submitted-order-begins-its-epoch-twice.md)).
 
 **What was tried.** On seven real nodes, copying the archive ended the recovery, and so did leaving both holders out, which gives up their block. With three holders it ended by itself.

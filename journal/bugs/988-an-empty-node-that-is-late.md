@@ -1,8 +1,10 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fix of 912, at 37352486.
 
 # 988: An empty node that is late for a recovery cannot stand in for one that goes down
+
+**Fixed by [the restart](../restart.md).** A late node finds its ticket in the handover's block, and votes at once. One that the order left out, or that was restarted before it saw the order, sits out as any empty node does, and signing again brings it in. `TestLong_NodesThatAreLateForARecoveryStandInForThoseThatGoDown` in `internal/node` holds it. The rest of this page describes the recovery that was replaced.
 
 This is the price of the fix of [955](955-a-used-order-on-a-rebuilt-machine.md). It is a halt, with no loss and no wrong answer.
 

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fixes of 277 and 993, at ad587433.
 
@@ -19,11 +19,12 @@ If the thief comes first, and the stewards leave out the runbook's step of havin
    A payment that no till was shown made all later ones unpayable, with no thief ([996](996-a-receipt-that-nobody-saw.md)). The phone and the till gave wrong answers about who was paid ([997](997-wrong-answers-after-a-named-honour.md)). And the runbook's order was refused for sales from two grants ([998](998-one-honour-for-two-grants.md)).
    The first two are worse than this bug, so the commit was undone.
 
-**What could close it.** Named sales again, but devices and tills rely on two things that they break: a matching head proves a device's whole log, and the losing side of a fork is never paid. Both would have to change with the ledger, and the stewards would need a way to name a payment that no till holds. That has not been tried.
+**Fix.** Version 2 of the rules honours nothing beyond a grant that the ledger knows. The stewards make the payee good instead, and `charge_payer` does that from the payer's own account.
+That order names the payee and the amount, and leaves the device's log alone, so a fork neither stops it nor diverts it. It also works for a lost device's spend that the ledger has never seen, which covers 996 and 998.
 
-**Until then.** The stewards have each payee hand in before they honour. If the device is barred, the member pays again. The stewards can also try `cooperative make-good`, which we have not run for this case.
+**Cost.** It takes one order for each sale. The till goes on holding the receipt as unpaid, beside the line that made it good.
 
-**Tests.** `TestAThiefsForkDoesNotStopTheHonourOfWhatWaitedFirst` and `TestAnHonourThatIsGivenBeforeItsPayeeHandsInPaysNoThief` in `client`, both expected to fail.
+**Tests.** `TestAfterALossTheShopIsPaidAndNoThiefWhoeverHandsInFirst` in `client` has both stories. Those of 907, 996 and 998 are beside it, with the new order.
 
 **Tester.** At a8dc90d7, on seven nodes, the first case now pays the shop, and a thief got nothing from an honour of the true sales: whether first or second, at the same till, across two grants, over 520 sales, after a corrected order or a make-good, or with the credit coming only after a restart. Audits and exports agreed, and the tests fail with each of five parts of the fix taken out. But the change brought back part of 907 with no thief: if the phone made one payment whose receipt no till was shown, neither that nor any later sale can be honoured, though the commit before paid them (2 of 2). And when a sale is honoured after a number that a thief took, a phone that turns up can call an unpaid sale confirmed, or a paid one refused (2 of 2 each); the runbook's single order is also refused if the phone synced between its sales and is not barred.
 What the tester found is [996](996-a-receipt-that-nobody-saw.md), [997](997-wrong-answers-after-a-named-honour.md) and [998](998-one-honour-for-two-grants.md).

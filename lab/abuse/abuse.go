@@ -1,5 +1,5 @@
 // Package abuse attacks a node from outside, as anyone who can reach its port
-// could, or as a member could with a tampered device.
+// could, or as a member could with a tampered device. It uses the same port as the lab's devices.
 package abuse
 
 import (
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -115,7 +116,7 @@ func (a *attack) press(ctx context.Context, command func(n int) []byte, replies 
 func (a *attack) flood(ctx context.Context, running *sync.WaitGroup, command func(n int) []byte) {
 	for caller := range callers {
 		running.Go(func() {
-			transport := dial.New(dial.Options{})
+			transport := dial.New(dial.Options{Route: phone.Route})
 			defer transport.Close()
 			for n := caller; ctx.Err() == nil; n += callers {
 				_, err := transport.Submit(ctx, a.Node, command(n), 0)

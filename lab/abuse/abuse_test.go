@@ -53,3 +53,5 @@ func TestAFloodGoesOnUntilItHasHadItsEffect(t *testing.T) {
 	require.NotZero(t, counts["abuse_busy"])
 	require.NotZero(t, counts["abuse_confirmed"])
 }
+
+func (*starved) Crowded() bool { return false }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/platform/pin"
+	"ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -19,8 +19,9 @@ const slowConnections = 9000
 // another as soon as the node closes it. Most say nothing, which costs the
 // attacker least. One in ten sends most of a large body, to hold memory too.
 func (a *attack) linger(ctx context.Context, i int) {
+	address, secure := phone.Route(a.Node)
 	for ctx.Err() == nil {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", a.Node.API)
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
 			a.count("abuse_failed")
 			time.Sleep(100 * time.Millisecond)
@@ -29,7 +30,7 @@ func (a *attack) linger(ctx context.Context, i int) {
 		a.count("abuse_connections")
 		release := context.AfterFunc(ctx, func() { conn.Close() })
 		if i%10 == 0 {
-			a.stall(tls.Client(conn, pin.Client(a.Node.Key[:])), func() {})
+			a.stall(tls.Client(conn, secure), func() {})
 		} else {
 			awaitClose(conn)
 		}

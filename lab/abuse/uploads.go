@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client/dial"
-	"ferrowmere.coop/tallyline/internal/platform/pin"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -40,15 +40,16 @@ func (a *attack) hog(ctx context.Context) {
 
 // upload stalls one upload after another. On one machine, every other uploader has a network of its own.
 func (a *attack) upload(ctx context.Context, i int, sent func()) {
+	address, secure := phone.Route(a.Node)
 	var dialer net.Dialer
-	if node, _ := netip.ParseAddrPort(a.Node.API); node.Addr().IsLoopback() && i%2 == 1 {
+	if node, _ := netip.ParseAddrPort(address); node.Addr().IsLoopback() && i%2 == 1 {
 		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, byte(128+i/2%127), byte(i/256), 1)}
 	}
 	for ctx.Err() == nil {
-		if conn, err := dialer.DialContext(ctx, "tcp", a.Node.API); err == nil {
+		if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
 			a.count("abuse_connections")
 			release := context.AfterFunc(ctx, func() { conn.Close() })
-			a.stall(tls.Client(conn, pin.Client(a.Node.Key[:])), sent)
+			a.stall(tls.Client(conn, secure), sent)
 			release()
 			conn.Close()
 		}
@@ -62,7 +63,7 @@ func (a *attack) syncBeside(ctx context.Context, n int) string {
 	entry := protocol.Entry{To: 1, Amount: protocol.MaxAmount, Ref: strings.Repeat("x", protocol.MaxRefBytes)}
 	segment := protocol.NewSegment(a.First+protocol.DeviceID(n%devices), 2, protocol.Hash{}, slices.Repeat([]protocol.Entry{entry}, protocol.MaxSegmentEntries))
 	command := protocol.SignSync(a.Ledger, key(n%devices), segment, segment.HeadAt(segment.Last()), protocol.Request{Number: uint64(n + 1)})
-	transport := dial.New(dial.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+	transport := dial.New(dial.Options{Route: phone.Route, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
 		return slowLink{conn}, err
 	}})

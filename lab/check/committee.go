@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/protocol"
@@ -100,22 +102,39 @@ func (r *remote) Statement(ctx context.Context, account uint64, yield func(*prot
 	}
 }
 
+// History fetches each page while the last is being replayed.
 func (r *remote) History(ctx context.Context, yield func(*Posting)) error {
-	for q := (protocol.Query{Kind: protocol.QueryJournal}); ; {
-		view, err := r.read(ctx, q, func(v *protocol.View) bool { return v.Journal != nil })
-		if err != nil {
-			return err
-		}
-		for posting, err := range view.Journal.All() {
+	pages := make(chan *protocol.View, 1)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(pages)
+		for q := (protocol.Query{Kind: protocol.QueryJournal}); ; {
+			view, err := r.read(ctx, q, func(v *protocol.View) bool { return v.Journal != nil })
 			if err != nil {
 				return err
 			}
-			unfold(&posting, yield)
+			select {
+			case pages <- view:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			if q.Cursor = view.Journal.Next; len(q.Cursor) == 0 {
+				return nil
+			}
 		}
-		if q.Cursor = view.Journal.Next; len(q.Cursor) == 0 {
-			return nil
+	})
+	group.Go(func() error {
+		for view := range pages {
+			for posting, err := range view.Journal.All() {
+				if err != nil {
+					return err
+				}
+				unfold(&posting, yield)
+			}
 		}
-	}
+		return nil
+	})
+	return group.Wait()
 }
 
 // unfold takes a run of the journal apart, entry by entry.

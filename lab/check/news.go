@@ -31,16 +31,17 @@ type notes struct {
 }
 
 func (x *expectation) readNews(trace *record.Trace, events []record.Event, found *Findings) {
-	var refilledAt uint64
+	var refilledAt, thisSync uint64 // a sync that only reads is held to the last refill
 	for _, e := range events {
 		at := func(height uint64, do func(*replay, int)) {
 			x.stops = append(x.stops, stop{height, len(x.readings), do})
 		}
 		switch e.Kind {
 		case record.Syncing:
-			refilledAt = 0
+			thisSync = 0
 		case record.Answered:
-			refilledAt = min(cmp.Or(refilledAt, e.Height), e.Height)
+			thisSync = min(cmp.Or(thisSync, e.Height), e.Height)
+			refilledAt = thisSync
 		case record.ToldBalance:
 			at(e.Height-1, (*replay).watch)
 			at(e.Height, (*replay).checkTold)

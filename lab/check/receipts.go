@@ -31,15 +31,16 @@ type receiptEnd struct {
 }
 
 func (x *expectation) readReceipts(trace *record.Trace, events []record.Event, found *Findings) {
-	var refilledAt uint64
+	var refilledAt, thisSync uint64 // a sync that only reads is held to the last refill
 	calendar := record.Calendar{Began: trace.Began}
 	for _, e := range events {
 		calendar.Note(e)
 		switch e.Kind {
 		case record.Syncing:
-			refilledAt = 0
+			thisSync = 0
 		case record.Answered:
-			refilledAt = min(cmp.Or(refilledAt, e.Height), e.Height)
+			thisSync = min(cmp.Or(thisSync, e.Height), e.Height)
+			refilledAt = thisSync
 		case record.Credited:
 			sum := x.credited[trace.Account]
 			x.credited[trace.Account] = lineSum{sum.count + e.Count, sum.digest + e.Digest}

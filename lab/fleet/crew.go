@@ -43,6 +43,8 @@ type Options struct {
 	// Muster, if set, is called once in the set-up, before any receipt is drawn. It
 	// returns the shards that are left out of the run, and so have given none.
 	Muster func(context.Context) (leftOut []int, err error)
+	// Profiles, if set, is the folder in which the first worker keeps profiles of itself.
+	Profiles string
 }
 
 // A Job is the part of a run that one worker plays.
@@ -55,6 +57,7 @@ type Job struct {
 	Worker    int    // which of them this is
 	Folder    string // set if it has one device, with files
 	Post      string // the folder where workers listen for real receipts, if there are any
+	Profiles  string
 }
 
 // A Crew is the worker processes that play one shard's devices.
@@ -133,6 +136,7 @@ func (c *Crew) jobs(o Options) (jobs []Job) {
 		share(shared, o.workers(len(shared)), "")
 	}
 	share(alone, len(alone), o.Folder)
+	jobs[0].Profiles = o.Profiles
 	return jobs
 }
 
@@ -224,10 +228,13 @@ func (c *Crew) SetUp(ctx context.Context, log *slog.Logger) (err error) {
 			return err
 		})
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.play(ctx, log, outage+1, len(c.plan.Events))
 	}
-	return c.play(ctx, log, outage+1, len(c.plan.Events))
+	if err == nil {
+		_, err = c.tellAll(ctx, runtime.NumCPU(), instruction{Stage: tidying})
+	}
+	return err
 }
 
 // play runs the set-up events in a range. Workers wait for each other only before one

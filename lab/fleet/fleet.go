@@ -43,6 +43,7 @@ type fleet struct {
 	shared   *dial.Transport // for untimed actions
 	plan     *workload.Plan
 	ids      IDs
+	enrolled protocol.Time
 	end      time.Duration
 	room     room
 	parallel int
@@ -77,7 +78,7 @@ func newFleet(job *Job) (*fleet, error) {
 	}
 	f := &fleet{
 		roster: roster.Remembering(), plan: plan, ids: job.Enrolment.IDs, end: job.End, parallel: job.Parallel,
-		recorder: record.New(job.Enrolment.Terms), meter: newMeter(plan), alone: job.Folder != "",
+		enrolled: protocol.TimeOf(job.Enrolment.At), recorder: record.New(job.Enrolment.Terms), meter: newMeter(plan), alone: job.Folder != "",
 	}
 	f.shared = dial.New(dial.Options{Dial: f.noting(new(net.Dialer).DialContext)})
 	if f.room = make(room, 1); !f.alone {

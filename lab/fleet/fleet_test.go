@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/lab/tally"
 	"ferrowmere.coop/tallyline/lab/workload"
@@ -59,4 +60,15 @@ func TestAClosingSyncDoesNotWaitForAnotherDevicesRound(t *testing.T) {
 		slow.queue.finish(tally.Cut)
 		time.Sleep(Patience)
 	})
+}
+
+func TestADeviceWhoseReturnFailedMakesNoNewAppointment(t *testing.T) {
+	a := &actor{fleet: &fleet{plan: &workload.Plan{Workload: &workload.Workload{}}}}
+	over, end := context.WithCancel(t.Context())
+	end()
+	a.comeBack(over, &errand{unplanned: true, appointment: new(client.Appointment)})
+	a.fleet.comingBack.Wait()
+	if a.callOff != nil {
+		t.Error("it waits, with no client to wait with")
+	}
 }

@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/client/dial"
-	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
-	"ferrowmere.coop/tallyline/lab/link"
+	"ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/lab/tally"
 	"ferrowmere.coop/tallyline/lab/workload"
@@ -24,8 +21,6 @@ const (
 	// untimedPatience keeps untimed syncs from hedging. They saturate the
 	// committee on purpose, so they are slow, and copies would only add to it.
 	untimedPatience = 10 * time.Second
-	// walletLines is how much of its statement a wallet keeps.
-	walletLines = 200
 )
 
 var (
@@ -52,8 +47,9 @@ func (a *actor) network(ctx context.Context, mine *errand) {
 		}
 		// The device does not come back if its signal was limited, or during the set-up.
 		if !e.limited && e.action == workload.Sync && !f.zero.IsZero() {
-			a.comeBack(ctx, e.step, e.comeBack)
+			a.comeBack(ctx, e)
 		}
+		e.hangUp()
 		a.queue.finish(outcome)
 		defer f.rest()
 	}
@@ -195,15 +191,26 @@ func (a *actor) try(ctx context.Context, e *errand) error {
 }
 
 // talk is the action itself, done by the real client.
-func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *device.Device) (err error) {
-	transport, options, hangUp := a.connect(ctx, e)
-	defer hangUp()
+func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *phone.Phone) (err error) {
+	if e.line == nil {
+		e.line = a.connect(e)
+	}
+	transport, options, uncut := e.line.Transport, e.line.options, context.AfterFunc(ctx, e.line.cut)
+	waits := false
+	defer func() {
+		if !uncut() || !waits {
+			e.hangUp()
+		}
+	}()
 	options.Confirmed = func(command []byte, f *protocol.Confirmation) {
 		if balance := f.Balance(command); balance != nil {
 			a.record.ToldBalance(f.Outcome.Height, *balance)
 		}
 	}
-	c := client.New(d.Roster(), a.sent.keeping(a.record.Tap(d.Roster(), transport)), options)
+	newClient := func() *client.Client {
+		return client.New(d.Roster(), a.sent.keeping(a.record.Tap(d.Roster(), transport)), options)
+	}
+	c := newClient()
 	refilled := func(synced client.Synced) {
 		e.refilled, t.confirmed = cmp.Or(e.refilled, time.Now()), true
 		a.record.Done(synced.Confirmed)
@@ -214,13 +221,20 @@ func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *device.Devic
 		return a.replay(ctx, c, d, e.step)
 	case e.action == workload.Surrender:
 		a.record.Surrendering()
-		synced, err = c.Surrender(ctx, d)
-	case a.fleet.timed(e.step.Event) || t.receipts:
+		synced, err = c.Surrender(ctx, d.Device)
+	case t.receipts || a.fleet.plan.IsTimed(a.Device) || a.fleet.post.dir != "":
 		a.record.Syncing()
-		return a.reconnect(ctx, c, d, e, refilled)
-	default: // nothing is measured, so the reads would only slow the set-up
+		r, err := a.reconnect(ctx, c, d, e, refilled)
+		if err == nil && r.Appointment != nil {
+			e.appointment, e.waiter, waits = r.Appointment, newClient(), r.Synced.Rush
+		}
+		if r.Fills && a.fleet.timed(e.step.Event) {
+			_ = d.Fill(ctx, newClient()) // the next sync tries again
+		}
+		return err
+	default: // the device is never measured, and checks no receipt, so its reads would only slow the set-up
 		a.record.Syncing()
-		synced, err = c.Sync(ctx, d, 0)
+		synced, err = c.Sync(ctx, d.Device, 0)
 	}
 	if err == nil {
 		refilled(synced)
@@ -229,56 +243,23 @@ func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *device.Devic
 }
 
 // reconnect does what a wallet does with signal. At the close, its member asks for the receipts to be handed in.
-func (a *actor) reconnect(ctx context.Context, c *client.Client, d *device.Device, e *errand, refilled func(client.Synced)) error {
+func (a *actor) reconnect(ctx context.Context, c *client.Client, d *phone.Phone, e *errand, refilled func(client.Synced)) (phone.Synced, error) {
 	before, err := d.Status()
 	if err != nil {
-		return err
+		return phone.Synced{}, err
 	}
 	closing := e.step.Event == len(a.fleet.plan.Events)
-	r, err := c.Reconnect(ctx, d, client.ReconnectOptions{
-		HandIn: closing, Returning: e.unplanned, MaxNews: walletLines, Since: a.newest,
+	r, err := d.Sync(ctx, c, phone.Wish{
+		HandIn: closing, Returning: e.unplanned, Keeps: e.appointment,
 		Refilled: refilled, Informed: func() { e.informed = cmp.Or(e.informed, time.Now()) },
 	})
 	a.settled(e.step.Event, r.Settled)
 	if r.Account != nil {
-		a.record.Read(r.Account, r.News, a.newest, r.MaxNews)
-	}
-	if len(r.News) > 0 {
-		a.newest = r.News[0].Height
+		a.record.Read(r.Account, r.News, r.Since, r.MaxNews)
 	}
 	if had := before.Waiting - len(r.Settled.Paid) - len(r.Settled.Refused); err == nil && had > 0 && !e.informed.IsZero() {
 		a.sampleWaiting(d, had)
 	}
-	if e.comeBack = r.ComeBack; closing {
-		e.comeBack = min(e.comeBack, retryAfter)
-	}
-	return err
-}
-
-// connect gives a timed action its own signal, with no connection open yet. The
-// others share a pool of connections, and have no limits.
-func (a *actor) connect(ctx context.Context, e *errand) (_ client.Transport, _ client.Options, hangUp func()) {
-	f := a.fleet
-	if !f.timed(e.step.Event) {
-		return f.shared, client.Options{Patience: untimedPatience}, func() {}
-	}
-	traits := f.plan.Traits(a.Device)
-	limits := link.Limits{Shape: link.Shape{RTT: traits.RTT, Kbits: traits.Kbits, Loss: traits.Loss}, Lifted: f.limits.Done()}
-	for i, node := range f.roster.Charter.Nodes {
-		if !slices.Contains(e.reach, i) {
-			limits.OutOfReach = append(limits.OutOfReach, node.API)
-		}
-	}
-	if e.unplanned && limits.OutOfReach == nil {
-		limits.Lifted = nil // or the last receipts would settle over perfect links
-	}
-	ctx, endSignal := context.WithCancel(ctx)
-	signal := link.NewSignal(ctx, a.Number, limits)
-	transport := dial.New(dial.Options{Dial: f.noting(signal.DialContext)})
-	return transport, client.Options{Lied: f.meter.liedTo}, func() {
-		transport.Close()
-		up, down := signal.Bytes()
-		f.meter.add(e.step.Event, tally.Traffic{BytesUp: up, BytesDown: down, Connections: signal.Connections()})
-		endSignal()
-	}
+	e.appointment, e.waiter = nil, nil
+	return r, err
 }

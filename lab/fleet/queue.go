@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/lab/tally"
 	"ferrowmere.coop/tallyline/lab/workload"
 )
@@ -19,12 +20,16 @@ type errand struct {
 	due       time.Duration // since time 0
 	unplanned bool          // the wallet came back by itself, for its receipts
 
+	line *line
+	// appointment is the one that it keeps, and afterwards the one that it has made, for waiter to await.
+	appointment *client.Appointment
+	waiter      *client.Client
+
 	turn, done chan struct{}
 	// The rest may be read once done is closed.
 	outcome            tally.Outcome // of the whole, though the sync counts as done from its refill
 	spends             int           // how many it got confirmed
 	refilled, informed time.Time     // zero if it never was
-	comeBack           time.Duration
 }
 
 // serves reports whether e, if it has not begun, can do the work of other as well.

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -58,7 +58,7 @@ func (e eavesdropper) Submit(ctx context.Context, node protocol.Node, command []
 
 // replay sends every command again. The device is shown each answer, stale as
 // it may be; what it makes of them is for the checker to judge.
-func (a *actor) replay(ctx context.Context, c *client.Client, d *device.Device, step workload.Step) error {
+func (a *actor) replay(ctx context.Context, c *client.Client, d *phone.Phone, step workload.Step) error {
 	commands := a.sent.all()
 	var sending errgroup.Group
 	sending.SetLimit(min(1+len(commands)/commandsALane, maxLanes))

@@ -22,15 +22,13 @@ const (
 type room chan struct{}
 
 // newRoom sizes the room of one of so many workers, and bounds its heap.
-// Together they get half of the machine's memory, and half of that for connections.
+// Together they may use two thirds of the machine's memory. With only half, a third of their time at the end of the whole burst went on collecting garbage.
 func newRoom(workers, nodes int) room {
-	share := usage.Memory() / 2 / int64(workers)
-	debug.SetMemoryLimit(share)
-	// Most of the heap is idle devices, which each collection goes through again.
-	debug.SetGCPercent(200)
+	share := usage.Memory() / int64(workers)
+	debug.SetMemoryLimit(share * 2 / 3)
 
-	// Most devices connect to at most f+1 nodes, so memory is sized for that. Files are sized for a connection to every node.
-	devices := share / 2 / connectionBytes / int64(nodes/3+1)
+	// Most devices connect to at most f+1 nodes, so a quarter of the memory is sized for that. Files are sized for a connection to every node.
+	devices := share / 4 / connectionBytes / int64(nodes/3+1)
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		devices = min(devices, (int64(min(files.Cur, 1<<20))-spareFiles)/int64(nodes))

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -12,7 +13,7 @@ import (
 // A storage keeps a device's records, and one backup of them.
 type storage interface {
 	// open returns a fresh handle, which sees only what was durably written.
-	open() device.Storage
+	open() device.Home
 	backUp() error
 	// restore puts the backup back, if there is one.
 	restore() error
@@ -20,8 +21,8 @@ type storage interface {
 
 type memoryStorage struct{ current, backup *device.Memory }
 
-func (s *memoryStorage) open() device.Storage {
-	s.current = s.current.Clone()
+func (s *memoryStorage) open() device.Home {
+	s.current = cmp.Or(s.current, new(device.Memory)).Restart()
 	return s.current
 }
 
@@ -40,10 +41,10 @@ func (s *memoryStorage) restore() error {
 // A folderStorage backs up only the log, so that a restored device cannot tell, as after an image of its disk.
 type folderStorage string
 
-func (s folderStorage) open() device.Storage { return folder.Open(string(s)) }
-func (s folderStorage) log() string          { return filepath.Join(string(s), "log") }
-func (s folderStorage) backUp() error        { return copyFile(string(s)+".backup", s.log()) }
-func (s folderStorage) restore() error       { return copyFile(s.log(), string(s)+".backup") }
+func (s folderStorage) open() device.Home { return folder.Open(string(s)) }
+func (s folderStorage) log() string       { return filepath.Join(string(s), "log") }
+func (s folderStorage) backUp() error     { return copyFile(string(s)+".backup", s.log()) }
+func (s folderStorage) restore() error    { return copyFile(s.log(), string(s)+".backup") }
 
 // copyFile does nothing if there is no file to copy.
 func copyFile(to, from string) error {

@@ -1,15 +1,14 @@
 package fleet
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/lab/tally"
-	"ferrowmere.coop/tallyline/lab/workload"
 )
 
 const (
@@ -76,7 +75,7 @@ func (a *actor) settled(event int, s client.Settled) {
 
 // sampleWaiting records some receipts that the device held throughout its sync, and
 // still waits for. The checker uses them to test whether the device was really informed.
-func (a *actor) sampleWaiting(d *device.Device, had int) {
+func (a *actor) sampleWaiting(d *phone.Phone, had int) {
 	unsettled, _ := d.Unsettled() // oldest first; an error shows in the device's next action
 	if unsettled = unsettled[:max(0, min(had, len(unsettled)))]; len(unsettled) == 0 {
 		return
@@ -108,38 +107,6 @@ func (a *actor) listWaiting() error {
 		a.record.Listed(receiptOf(&unsettled[i].Received), record.Waiting)
 	}
 	return err
-}
-
-// comeBack has the device sync again after a while, as its wallet would, in place of any earlier such plan.
-func (a *actor) comeBack(ctx context.Context, step workload.Step, after time.Duration) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	f := a.fleet
-	if a.stayAway(); after == 0 || a.lost {
-		return
-	}
-	f.comingBack.Add(1)
-	// It uses no waiting goroutine, because nearly every device may be due back at once.
-	due, cancel := context.WithTimeout(ctx, after)
-	stop := context.AfterFunc(due, func() {
-		defer f.comingBack.Done()
-		if ctx.Err() == nil {
-			a.network(ctx, &errand{action: workload.Sync, step: step, unplanned: true})
-		}
-	})
-	a.callOff = func() {
-		if stop() {
-			f.comingBack.Done()
-		}
-		cancel()
-	}
-}
-
-func (a *actor) stayAway() {
-	if a.callOff != nil {
-		a.callOff()
-		a.callOff = nil
-	}
 }
 
 // putAway notes whether a device that had receipts still has some, and parks it.

@@ -24,6 +24,7 @@ const (
 	opening stage = iota
 	settingUp
 	endingOutage
+	tidying
 	running
 	finishing
 	reporting
@@ -93,6 +94,7 @@ func Serve(in io.Reader, out io.Writer) {
 type worker struct {
 	*fleet
 	cpuAtZero, starvedAtZero time.Duration
+	stopProfiles             func() error // nil if it keeps none
 }
 
 func (w *worker) follow(i *instruction) reply {
@@ -102,10 +104,17 @@ func (w *worker) follow(i *instruction) reply {
 		if w.fleet, err = newFleet(i.Job); err != nil {
 			return replyOf(err)
 		}
+		if i.Job.Profiles != "" {
+			w.stopProfiles = startProfiles(i.Job.Profiles)
+		}
 	case settingUp:
 		err = w.setUp(ctx, i.Event)
 	case endingOutage:
 		err = w.endOutage(i.Drawn, func(payer workload.Device) bool { return slices.Contains(i.LeftOut, payer.Shard(i.Shards)) })
+	case tidying:
+		for _, a := range w.actors {
+			a.dropIfIdle()
+		}
 	case running:
 		w.cpuAtZero, w.starvedAtZero = usage.Of(os.Getpid()).CPU, usage.Starved(os.Getpid())
 		w.run(ctx, i.Zero)
@@ -115,7 +124,10 @@ func (w *worker) follow(i *instruction) reply {
 			t.CPU, t.Starved = usage.Of(os.Getpid()).CPU-w.cpuAtZero, max(usage.Starved(os.Getpid())-w.starvedAtZero, 0)
 		})
 	case reporting:
-		if err = w.failure(); err == nil {
+		if w.stopProfiles != nil {
+			err = w.stopProfiles()
+		}
+		if err = cmp.Or(err, w.failure()); err == nil {
 			return reply{Result: w.result()}
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/workload"
@@ -103,6 +105,22 @@ func (s *service) falseRefusal() error {
 	s.liar.count("false_refusals", 1)
 	code := falseCodes[time.Now().Unix()%int64(len(falseCodes))]
 	return &protocol.Error{Code: code, Message: code.Err().Error(), RetryAfter: time.Hour}
+}
+
+// Crowded has a slow liar ask every device to put off its reads.
+func (s *service) Crowded() bool { return s.liar.tells(workload.LieSlow) || s.Node.Crowded() }
+
+// Wait has a slow liar never say that it is time, and a liar who sends junk always say so.
+func (s *service) Wait(ctx context.Context, wait client.Wait, caller api.Waiter) (client.Advice, error) {
+	switch {
+	case s.liar.tells(workload.LieSlow):
+		s.liar.count("held_answers", 1)
+		return client.Advice{Word: client.NotYet, RushFor: time.Hour}, throttle.Sleep(ctx, min(wait.For, client.LongestCall))
+	case s.liar.tells(workload.LieJunk):
+		s.liar.count("false_answers", 1)
+		return client.Advice{Word: client.ReadNow}, nil
+	}
+	return s.Node.Wait(ctx, wait, caller)
 }
 
 func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {

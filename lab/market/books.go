@@ -21,25 +21,25 @@ func (m *Market) decided(kind protocol.ActionKind) []decision {
 }
 
 // monthlyDue adds up the months that were charged while the account was open, by a height.
-func (m *member) monthlyDue(levies []decision, v *protocol.AccountView) (due bounds) {
-	for _, levy := range levies {
-		if !levy.AtOnce || levy.above >= v.Height {
+func (m *member) monthlyDue(charges []decision, v *protocol.AccountView) (due bounds) {
+	for _, charge := range charges {
+		if charge.above >= v.Height {
 			continue
 		}
-		open, sure := false, levy.at <= v.Height
+		open, sure := false, charge.at <= v.Height
 		for _, turn := range m.turns {
-			if turn.overlaps(levy.window) {
+			if turn.overlaps(charge.window) {
 				open, sure = true, false
 				break
-			} else if turn.at <= levy.above {
+			} else if turn.at <= charge.above {
 				open = !open
 			}
 		}
 		if open {
-			due.most += int64(levy.Levy.Monthly)
+			due.most += int64(charge.Amount)
 		}
 		if open && sure {
-			due.least += int64(levy.Levy.Monthly)
+			due.least += int64(charge.Amount)
 		}
 	}
 	if v.Time.Std().Month() != m.began.UTC().Month() { // a real month has begun
@@ -75,7 +75,7 @@ func (m *member) judgeDues(h history, final *protocol.AccountView) {
 		for _, line := range lines {
 			paid[line.Kind] += line.Amount
 		}
-		monthly, share := m.monthlyDue(levies, v), m.shareDue(levies, lines, h)
+		monthly, share := m.monthlyDue(m.decided(protocol.ChargeDues), v), m.shareDue(levies, lines, h)
 		due := bounds{monthly.least + share.least, monthly.most + share.most}
 		if slices.ContainsFunc(writeOffs, func(d decision) bool { return d.Account == m.account && d.above < v.Height }) {
 			due.least = 0 // it has cancelled what was owed then
@@ -153,6 +153,9 @@ func (d decision) transfer() transfer {
 func (m *Market) judgeDecisions(h history, barred map[protocol.DeviceID]bool) {
 	unseen := map[transfer]int{}
 	for _, d := range m.decisions {
+		if d.Kind == protocol.ChargeDues {
+			d.Amount = 0 // Members pay that, as judgeDues checks, and the cooperative pays nothing.
+		}
 		amount, funds, debt := int64(d.Amount), h.funds(d.window), h.debt(d.Account, d.window)
 		deserved := map[protocol.Code]bool{
 			protocol.OK:               amount <= funds.most && (d.Kind != protocol.WriteOff || amount <= debt.most) && (d.Kind != protocol.MakeGood || barred[d.Spend.Device] || m.mayWait(d.Spend)),

@@ -94,7 +94,7 @@ func TestAClaimThatTheMarketOrdersTwiceIsMetOnce(t *testing.T) {
 			each.fate = stays
 			fixture.Must(each.client.Surrender(ctx, each.device))
 		}
-		m.decide(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 50}, AtOnce: true})
+		m.decide(ctx, protocol.Action{Kind: protocol.ChargeDues, Amount: 50})
 		m.endDues(ctx)
 		payer, till := m.members[0].traders[1], m.members[1].traders[0]
 		payer.fate = cheats

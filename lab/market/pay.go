@@ -131,7 +131,7 @@ func (t *trader) refund() {
 	received, err := t.device.Receipts()
 	if t.insist(err); len(received) > 0 {
 		r := received[t.dice.IntN(len(received))]
-		if _, accepted := t.payAndShow(t.device, t.tills[int(r.From-1)*devicesEach], r.Refunding()); accepted {
+		if _, accepted := t.payAndShow(t.device, t.tills[int(r.From-1)*devicesEach], device.Refunding(r)); accepted {
 			t.count("refunds")
 		}
 	}

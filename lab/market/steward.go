@@ -65,7 +65,10 @@ func (m *Market) administer(ctx context.Context, end time.Time) {
 		switch turn % 4 {
 		case 0:
 			levy := protocol.Levy{Monthly: protocol.Amount(dice.IntN(highestMonthly)), Share: protocol.BasisPoints(dice.IntN(highestShare))}
-			m.decide(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: dice.IntN(2) == 0})
+			m.decide(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: levy})
+			if dice.IntN(2) == 0 && levy.Monthly > 0 {
+				m.decide(ctx, protocol.Action{Kind: protocol.ChargeDues, Amount: levy.Monthly})
+			}
 		case 1:
 			totals, err := m.client(nil).Reader(m.Steward).Overview(ctx)
 			if m.expect(NoFalseRefusal, protocol.OK, err, "reading the totals"); err == nil {

@@ -73,6 +73,8 @@ type Spends struct {
 	Refused           int `json:"refused"`
 	RefusedAffordable int `json:"refused_affordable"`
 	Confirmed         int `json:"confirmed"`
+	// MeanBytes is the mean encoded size of the entries that were saved.
+	MeanBytes float64 `json:"mean_bytes"`
 }
 
 // Syncs counts network actions. Bytes and connections are the mean over the devices that had signal.
@@ -192,6 +194,7 @@ func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Dev
 		r.Events = append(r.Events, Event{e.Do, e.IsSetUp(), figuresOf(spends[i], t.Events[i], waits[i], end)})
 		all.add(spends[i])
 	}
+	all.MeanBytes = meanBytes(t.Tries, func(int) bool { return true })
 	r.Figures = figuresOf(all, totalTraffic(plan, t), t.Waits, end)
 	return r
 }

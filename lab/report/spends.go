@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"ferrowmere.coop/tallyline/lab/tally"
@@ -35,8 +36,21 @@ func countSpends(plan *workload.Plan, tries []tally.Try, tip func(workload.Devic
 			counted[try.Number] = last
 		}
 	}
+	for i := range events {
+		events[i].MeanBytes = meanBytes(tries, func(event int) bool { return event == i })
+	}
 	countAffordable(plan, tries[:lastRefusal+1], events)
 	return events
+}
+
+func meanBytes(tries []tally.Try, counts func(event int) bool) float64 {
+	var bytes, entries int
+	for i := range tries {
+		if counts(tries[i].Event) {
+			bytes, entries = bytes+tries[i].Bytes, entries+tries[i].Measured
+		}
+	}
+	return math.Round(10*float64(bytes)/float64(max(entries, 1))) / 10
 }
 
 // countAffordable goes through the spends again in the order they were tried,

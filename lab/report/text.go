@@ -17,7 +17,7 @@ func (r *Report) Text(w io.Writer) {
 		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
 	table.Flush()
-	fmt.Fprintf(w, "\nSyncs a second: %.0f offered, %.0f finished.\n", r.Rate.Offered, r.Rate.Finished)
+	fmt.Fprintf(w, "\nSyncs a second: %.0f offered, %.0f finished. A spend took %.1f bytes on average.\n", r.Rate.Offered, r.Rate.Finished, r.Spends.MeanBytes)
 	for _, line := range slices.Concat(r.receiptLines(), r.faultLines(), r.costLines()) {
 		fmt.Fprintln(w, line)
 	}

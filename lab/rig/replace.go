@@ -21,6 +21,7 @@ func (r *Rig) makeNewcomers() (all []occupant, err error) {
 				if err != nil {
 					return nil, err
 				}
+				overTLS(&card)
 				m := occupant{s.number, r.Nodes[len(r.Nodes)-1], card}
 				all, r.newcomers[f] = append(all, m), append(r.newcomers[f], m)
 			}

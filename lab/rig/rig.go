@@ -62,6 +62,11 @@ type Rig struct {
 func Start(ctx context.Context, spec Spec) (*Rig, error) {
 	committee, err := local.Create(local.Spec{
 		Dir: spec.Dir, Binary: spec.NodeBinary, Nodes: spec.Plan.Nodes, GrantLifetime: spec.Plan.Lifetime(),
+		Amend: func(charter *protocol.Charter) {
+			for i := range charter.Nodes {
+				overTLS(&charter.Nodes[i])
+			}
+		},
 	})
 	if err != nil {
 		return nil, err
@@ -96,6 +101,9 @@ func (r *Rig) start(ctx context.Context) error {
 	}
 	newcomers, err := r.makeNewcomers()
 	if err != nil {
+		return err
+	}
+	if err := r.certify(); err != nil {
 		return err
 	}
 	r.castLiars()

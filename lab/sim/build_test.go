@@ -25,7 +25,6 @@ type edit struct{ file, old, new string }
 // A run has a hundred blocks or so. With these sizes it too meets pruning, and archives that take several replies.
 var ownEdits = []edit{
 	{"internal/consensus/blocklog/blocklog.go", "Blocks: 256", "Blocks: 2"},
-	{"internal/node/recovery/decide.go", "maxFilled = 4", "@ * 256 / 2"}, // as many blocks as before, in those smaller files
 	{"internal/node/catchup/serve.go", "spanBytes = peer.MaxMessage - 1<<20", "spanBytes = 30 << 10"},
 	{"internal/store/certificates.go", "bytesPerCertificate   = 1 << 20", "bytesPerCertificate = 2 << 10"},
 }

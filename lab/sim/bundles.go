@@ -7,9 +7,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -50,7 +48,7 @@ func (g *gang) layBait(r *rand.Rand, c *chain, by *machine, holders []*machine, 
 	digest := sha256.Sum256(data)
 	b := &bait{data: data, digest: digest[:], holders: holders, wanted: map[peer.ID]bool{}, announced: announced}
 	g.baits = append(g.baits, b)
-	lane := c.sibling(bundleTopic)
+	lane := bundleTopic
 	g.log.Info("BAIT", "holders", namesOf(holders), "announced", b.announced, "pushed", pushed)
 	g.done["baits"]++
 	for _, m := range those(g.machines, honest) {
@@ -63,14 +61,6 @@ func (g *gang) layBait(r *rand.Rand, c *chain, by *machine, holders []*machine, 
 	}
 	return b.digest
 }
-
-// sibling is one of the other topics of a chain's engine. A recovery's engine has its own.
-func (c *chain) sibling(topic peer.Topic) peer.Topic {
-	return peer.Topic(path.Join(path.Dir(string(c.topic)), path.Base(string(topic))))
-}
-
-// is also matches the topic of a recovery's engine.
-func is(topic, wanted peer.Topic) bool { return strings.HasSuffix(string(topic), string(wanted)) }
 
 // falseAnnouncements is what the liars add to a new lane.
 func (g *gang) falseAnnouncements() (announcements []byte) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -180,11 +181,16 @@ func (t transport) Read(ctx context.Context, card protocol.Node, query []byte) (
 func (t transport) Status(ctx context.Context, card protocol.Node, epoch uint32) (status client.Status, err error) {
 	err = t.call(ctx, card, func(s api.Service) (err error) {
 		status.Certificate, err = s.Certificate()
-		status.Handovers = s.Handovers(epoch)
+		status.Handovers, status.Health = s.Handovers(epoch), string(must(json.Marshal(s.Health())))
 		return err
 	})
 	if errors.Is(err, errUnreachable) {
 		return client.Status{}, err
 	}
 	return status, err
+}
+
+// Wait finds no seat, since the simulation has no connections to hold.
+func (t transport) Wait(context.Context, protocol.Node, client.Wait) (client.Advice, error) {
+	return client.Advice{Word: client.NoSeat}, nil
 }

@@ -211,7 +211,7 @@ func (m *machine) mayForget() bool {
 
 // forget counts a machine as faulty from when it loses its disk until it has passed the heights in flight.
 func (m *machine) forget(r *rand.Rand, lose func()) {
-	m.forgot = true
+	m.forgot, m.undeclared = true, true
 	m.powerOff(r, powerCut)
 	lose()
 	inFlight := m.judge.highest + 3

@@ -67,7 +67,7 @@ func heightOf(m *cmtcons.Message) int64 {
 
 func addressOf(m *machine) []byte { return cmted25519.PubKey(m.card.Key[:]).Address() }
 
-// A chain is one run of the consensus: an epoch's, or that of the recovery that ends it.
+// A chain is one epoch's run of the consensus.
 type chain struct {
 	topic     peer.Topic
 	committee *protocol.Committee
@@ -78,7 +78,7 @@ type chain struct {
 func newChain(topic peer.Topic, roster *protocol.Roster) *chain {
 	epoch := epochOf(topic)
 	c := &chain{topic: topic, committee: roster.CommitteeOf(epoch), first: 1}
-	if epoch > 0 && !strings.HasPrefix(string(topic), "recovery/") {
+	if epoch > 0 {
 		c.first += int64(roster.HandoversSince(epoch - 1)[0].Outcome.Height)
 	}
 	var voters []*types.Validator

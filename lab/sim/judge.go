@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
@@ -13,6 +12,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"ferrowmere.coop/tallyline/internal/node/confirm"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
@@ -27,6 +27,7 @@ type judge struct {
 	answered  uint64                      // the highest that a client was shown
 
 	honestVotes map[place]protocol.Outcome
+	ends        map[uint32]protocol.Outcome // of the epochs that a recovery ended
 	voters      map[protocol.Outcome]map[protocol.PublicKey]bool
 	ballots     map[ballot]string   // the block that each was for
 	ever        map[ballot][]string // the same, with those that have been excused
@@ -34,9 +35,8 @@ type judge struct {
 
 // A place identifies one outcome, on which all honest nodes must agree.
 type place struct {
-	epoch    uint32
-	height   uint64
-	recovery bool // whose handover may take the place of a block that had too few votes
+	epoch  uint32
+	height uint64
 }
 
 // A ballot identifies one step of consensus, at which a node may sign only once.
@@ -53,6 +53,7 @@ const prevote, precommit = "PREVOTE", "PRECOMMIT"
 func newJudge(w *world) *judge {
 	return &judge{
 		world: w, roster: w.founding, certified: map[uint64]protocol.Outcome{}, honestVotes: map[place]protocol.Outcome{},
+		ends:   map[uint32]protocol.Outcome{},
 		voters: map[protocol.Outcome]map[protocol.PublicKey]bool{}, ballots: map[ballot]string{}, ever: map[ballot][]string{},
 	}
 }
@@ -87,7 +88,11 @@ func (j *judge) sent(from *machine, topic peer.Topic, message []byte) {
 	switch {
 	case isOutcomeVote(topic):
 		if certificate, err := protocol.DecodeCertificate(message); err == nil && len(certificate.Votes) == 1 && !from.liar {
-			j.outcomeVote(from, certificate.Outcome, strings.HasPrefix(string(topic), "recovery/"))
+			j.blockVote(from, certificate.Outcome)
+		}
+	case topic == recovery.TopicStance:
+		if vote := recovery.VoteIn(message); vote != nil && !from.liar {
+			j.recoveryVote(from, vote.Outcome)
 		}
 	case isGossip(topic):
 		for _, envelope := range envelopesIn(message) {
@@ -99,17 +104,32 @@ func (j *judge) sent(from *machine, topic peer.Topic, message []byte) {
 }
 
 func isOutcomeVote(topic peer.Topic) bool {
-	name := peer.Topic(path.Base(string(topic)))
-	return name == confirm.TopicVote || name == confirm.TopicReminder
+	return topic == confirm.TopicVote || topic == confirm.TopicReminder
 }
 
-// outcomeVote takes an outcome as certified once the liars could make up its quorum.
-func (j *judge) outcomeVote(from *machine, o protocol.Outcome, recovery bool) {
-	at := place{o.Epoch, o.Height, recovery}
+func (j *judge) blockVote(from *machine, o protocol.Outcome) {
+	at := place{o.Epoch, o.Height}
 	if earlier, ok := j.honestVotes[at]; ok && earlier != o {
 		j.fail(fmt.Errorf("fork: honest nodes signed two outcomes at height %d", o.Height))
 	}
-	if j.honestVotes[at] = o; o.Epoch > j.roster.Epoch() {
+	j.honestVotes[at] = o
+	j.outcomeVote(from, o)
+}
+
+// recoveryVote allows votes on rival handovers, and on one that takes a block's place, so long as only one can be certified.
+func (j *judge) recoveryVote(from *machine, o protocol.Outcome) {
+	if j.outcomeVote(from, o); j.certified[o.Height] != o {
+		return
+	}
+	if end, ok := j.ends[o.Epoch]; ok && end != o {
+		j.fail(fmt.Errorf("fork: epoch %d has two handovers, at heights %d and %d", o.Epoch, end.Height, o.Height))
+	}
+	j.ends[o.Epoch] = o
+}
+
+// outcomeVote takes an outcome as certified once the liars could make up its quorum.
+func (j *judge) outcomeVote(from *machine, o protocol.Outcome) {
+	if o.Epoch > j.roster.Epoch() {
 		j.followHandovers()
 	}
 	committee := j.roster.CommitteeOf(o.Epoch)

@@ -142,7 +142,7 @@ func (g *gang) tacticOn(topic peer.Topic) *tactic {
 			t.lie = oneOf(r, t.lie, withhold, withhold)
 		case g.subtle:
 			t.lie = truth
-		case is(topic, bundleTopic):
+		case topic == bundleTopic:
 			t.lie = oneOf(r, t.lie, t.lie, disown)
 		case isGossip(topic) && (t.lie == stale || g.forges && !oneIn(r, 8)):
 			t.lie = truth
@@ -163,7 +163,7 @@ func (g *gang) tacticOn(topic peer.Topic) *tactic {
 func (g *gang) distort(from *machine, to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 	// The gang's own questions, which are a number or two, are left alone, so that it stays well informed.
 	// A reply to a fetch can be as short, and is no question.
-	question := (len(message) == 8 || len(message) == 16) && !is(topic, fetchTopic)
+	question := (len(message) == 8 || len(message) == 16) && topic != fetchTopic
 	if question || g.sending || g.includes(protocol.PublicKey(to)) {
 		return message, 0
 	}
@@ -180,7 +180,7 @@ func (g *gang) distort(from *machine, to peer.ID, topic peer.Topic, message []by
 		return message, 0
 	case g.hoards && topic == bundleTopic && len(message) > hoardSize:
 		return g.hoard(to, message), 0
-	case is(topic, fetchTopic):
+	case topic == fetchTopic:
 		if reply := g.serveBait(to, message); reply != nil && g.starves {
 			return reply, 0 // That plot needs the holders to get it.
 		} else if reply != nil {
@@ -230,7 +230,7 @@ func (g *gang) forge(topic peer.Topic, message []byte) []byte {
 			return w.muffle(message)
 		}
 		// The engine counts its own votes, so it may hold a decision that no honest node has.
-		if topic == w.sibling(reportTopic) && w.underSiege() && epochOf(w.topic) == g.judge.roster.Epoch() {
+		if topic == reportTopic && w.underSiege() && epochOf(w.topic) == g.judge.roster.Epoch() {
 			return nil
 		}
 	}
@@ -241,7 +241,7 @@ func (g *gang) forge(topic peer.Topic, message []byte) []byte {
 func (g *gang) overhear(from *machine, topic peer.Topic, message []byte) {
 	switch {
 	case !g.forges || g.sending:
-	case is(topic, fetchTopic):
+	case topic == fetchTopic:
 		g.overhearFetch(from, message)
 	case isGossip(topic):
 		if w := g.watchOf(topic); w != nil {
@@ -254,7 +254,7 @@ func (g *gang) overhear(from *machine, topic peer.Topic, message []byte) {
 
 func (g *gang) opened(l link) {
 	g.links = append(those(g.links, func(l link) bool { return l.Err() == nil }), l)
-	if announcements := g.falseAnnouncements(); is(l.topic, bundleTopic) && l.inbound && len(announcements) > 0 {
+	if announcements := g.falseAnnouncements(); l.topic == bundleTopic && l.inbound && len(announcements) > 0 {
 		g.sendOn(l, announcements)
 	}
 }

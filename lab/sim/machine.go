@@ -37,7 +37,9 @@ type machine struct {
 	busy bool // it is off, or has some other fault
 	// forgot is set from when it loses its disk until it votes again. It counts as one of the f meanwhile.
 	forgot bool
-	// awaitsOrder is set while its operator keeps it off until the stewards order a recovery.
+	// undeclared is set if its operator has not told it of that.
+	undeclared bool
+	// awaitsOrder is set while its operator keeps it off until a recovery begins.
 	awaitsOrder bool
 }
 

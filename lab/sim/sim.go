@@ -5,7 +5,8 @@
 //	faults.go   what goes wrong, and when; lies.go is what the liars do meanwhile
 //	siege.go    forged votes and proposals, from what watch.go sees; bundles.go has the lies about bundles
 //	plots.go    coincidences that chance would seldom bring about
-//	orders.go   handovers, and disasters with their recoveries
+//	orders.go   handovers
+//	disaster.go disasters, and their recoveries
 //	judge.go    what must hold, with bounds.go
 //	machine.go  a node's processes; network.go and disk.go are what they run on
 //	clients.go  the devices and the steward

@@ -92,7 +92,7 @@ func (w *world) payInParts(h *handset, dice *rand.Rand) {
 func (w *world) refund(h *handset, dice *rand.Rand) {
 	good := slices.DeleteFunc(fixture.Must(h.real.Receipts()), func(r device.Received) bool { return r.Why != protocol.OK })
 	if len(good) > 0 {
-		w.note("a refund", w.pay(h, pick(dice, good...).Refunding(), "no") != nil)
+		w.note("a refund", w.pay(h, device.Refunding(pick(dice, good...)), "no") != nil)
 	}
 }
 

@@ -91,6 +91,8 @@ type Try struct {
 	// Saved spends were given sequence numbers from FirstSeq to LastSeq.
 	Saved             int
 	FirstSeq, LastSeq uint64
+	// Bytes is the encoded size of Measured of them: all, unless a sync took some from the log meanwhile.
+	Bytes, Measured int
 	// Refused lists the positions of the others.
 	Refused []int32
 }

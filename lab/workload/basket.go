@@ -81,6 +81,13 @@ func (b *Basket) Till(i int) int {
 	return int(first[payee]) + int(s.uniform()*float64(first[payee+1]-first[payee]))
 }
 
+// Request draws whether the ith payment answers its till's request, as half do, and the random number in that request. The rest are typed.
+func (b *Basket) Request(i int) (random uint32, requested bool) {
+	s := b.aside(i).skip(2)
+	drawn := s.next()
+	return uint32(drawn), drawn>>63 == 1
+}
+
 // aside is the random stream for the ith payment's other draws.
 func (b *Basket) aside(i int) stream {
 	s := b.stream.skip(2 * i)

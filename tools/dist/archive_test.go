@@ -3,6 +3,7 @@ package main
 import (
 	"io/fs"
 	"os"
+	"path"
 	"regexp"
 	"testing"
 	"testing/fstest"
@@ -18,6 +19,16 @@ func TestAReleaseHasWhatTheRunbookUses(t *testing.T) {
 	files := documents(source)
 	for _, name := range regexp.MustCompile(`deploy/[\w.-]*\w`).FindAllString(string(files["docs/operations.md"]), -1) {
 		require.Equal(t, name != "deploy/smtp-password", files[name] != nil, name)
+	}
+}
+
+func TestEveryLinkInAReleaseLeadsToAFileInIt(t *testing.T) {
+	files := documents(os.DirFS("../.."))
+	require.Contains(t, string(files["README.md"]), "](docs/wallet.md)")
+	for page, text := range files {
+		for _, link := range regexp.MustCompile(`\]\(([^)#:\s]+)[)#]`).FindAllSubmatch(text, -1) {
+			require.True(t, path.Ext(page) != ".md" || files[path.Join(path.Dir(page), string(link[1]))] != nil, "%s links to %s", page, link[1])
+		}
 	}
 }
 

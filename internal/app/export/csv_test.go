@@ -3,6 +3,7 @@ package export
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -12,23 +13,17 @@ func TestAmountsAreSignedAndAReferenceIsNeverAFormula(t *testing.T) {
 		yield(protocol.Line{Kind: protocol.MovedBySpend, From: 2, To: 1, Amount: 1250, Device: 7, Seq: 1, Ref: "=1+1", Height: 4}, nil)
 		yield(protocol.Line{Kind: protocol.MovedBySpend, From: 1, To: 2, Amount: 50, Device: 3, Seq: 9, Refund: protocol.SpendID{Device: 7, Seq: 1}, Height: 5}, nil)
 	}
+	defer func(zone *time.Location) { time.Local = zone }(time.Local)
+	time.Local = time.UTC
 	var got strings.Builder
 	if err := WriteCSV(&got, 1, lines); err != nil {
 		t.Fatal(err)
 	}
-	want := `time,kind,from,to,amount,reference,device,seq,refund_of,height
+	want := "\ufeff" + `time,kind,from,to,amount,reference,device,seq,refund_of,height
 1970-01-01T00:00:00Z,spend,10000216,10000119,12.50,'=1+1,7,1,,4
-1970-01-01T00:00:00Z,spend,10000119,10000216,-0.50,,3,9,7:1,5
+1970-01-01T00:00:00Z,spend,10000119,10000216,-0.50,,3,9,#7:1,5
 `
 	if got.String() != want {
 		t.Errorf("got\n%swant\n%s", &got, want)
-	}
-}
-
-func TestAFormulaCannotHideBehindASemicolon(t *testing.T) {
-	for text, want := range map[string]string{"eggs;=1+1": "eggs;'=1+1", `a; "@b`: `a;' "@b`, "eggs; milk": "eggs; milk", "a-b": "a-b"} {
-		if got := Inert(text); got != want {
-			t.Errorf("%s became %s, want %s", text, got, want)
-		}
 	}
 }

@@ -50,7 +50,7 @@ func render(w io.Writer, roster *protocol.Roster, at protocol.Outcome, page func
 			account := q.Account + protocol.AccountID(i)
 			fmt.Fprintf(out, "account %s  ; name: %s\n", name(account), plain(row.Name))
 			fmt.Fprintf(assertions, "    %s  0 = %s\n", name(account), row.Balance)
-			books.Accounts = int(account)
+			books.Accounts += min(int(account), 1)
 		}
 		q.Account = view.Balances.Next
 	}

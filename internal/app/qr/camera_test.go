@@ -30,6 +30,26 @@ func TestNearlyEveryPictureOfAMarketsScenesIsRead(t *testing.T) {
 	require.GreaterOrEqual(t, read, pictures-1)
 }
 
+func TestOnePictureOfARequestIsEnoughEvenInWhiteOnBlack(t *testing.T) {
+	for seed := range 8 {
+		request := "payto://tallyline/10000119?message=" + strings.Repeat("%C3%B1", 10*seed) + "&name=" + strings.Repeat("card", 74)
+		fountain, err := qr.NewFountain(request)
+		require.NoError(t, err)
+		symbol, err := qr.Draw(fountain.Frame(0))
+		require.NoError(t, err)
+		scene := film.Market(uint64(seed))
+		scene.Lost = 0
+		picture := scene.Picture(func(int) qr.Symbol { return symbol }, 0)
+		for range 2 {
+			frame, _ := qr.FindEitherWay(picture)
+			require.Equal(t, request, new(qr.Collector).Add(frame).Text)
+			for i := range picture.Pix {
+				picture.Pix[i] ^= 0xff
+			}
+		}
+	}
+}
+
 func TestAFrameThatTheFilmLosesCannotBeRead(t *testing.T) {
 	scene := film.Market(1)
 	scene.Lost = 1

@@ -23,6 +23,8 @@ const (
 	// A frame's part of the text is small, for a cheap camera at arm's length. It
 	// grows to largePart only where there would be more than fewFrames.
 	smallPart, largePart, fewFrames = 252, 406, 32
+	// A request for payment is one frame up to this size, so that a screenshot of it can be paid.
+	maxRequest, requestPrefix = 700, "payto:"
 	// maxParts bounds what a stranger's screen can make us keep and work out.
 	maxParts = 160
 
@@ -64,7 +66,9 @@ func NewFountain(text string) (*Fountain, error) {
 	}
 	packed := pack(text)
 	count := divideUp(len(packed), min(max(len(packed)/fewFrames, smallPart), largePart))
-	if count > maxParts {
+	if strings.HasPrefix(text, requestPrefix) && len(packed) <= maxRequest {
+		count = 1
+	} else if count > maxParts {
 		return nil, fmt.Errorf("a text of %d bytes is too long for QR codes", len(text))
 	}
 	size := divideUp(len(packed), count*groupBytes) * groupBytes

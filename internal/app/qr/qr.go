@@ -70,6 +70,18 @@ func Find(picture *image.Gray) (text string, found bool) {
 	return "", false
 }
 
+// FindEitherWay is Find for a code that may also be white on black, as a dark theme shows it. It takes twice as long to find nothing.
+func FindEitherWay(picture *image.Gray) (text string, found bool) {
+	if text, found = Find(picture); found {
+		return text, true
+	}
+	negative := &image.Gray{Pix: make([]byte, len(picture.Pix)), Stride: picture.Stride, Rect: picture.Rect}
+	for i, grey := range picture.Pix {
+		negative.Pix[i] = ^grey
+	}
+	return Find(negative)
+}
+
 // Margin is how many light squares scanners need around a symbol.
 const Margin = 4
 

@@ -21,7 +21,7 @@ func CheckClaim(ctx context.Context, reader client.Reader, action *protocol.Acti
 	}
 	if spend.Barred != protocol.OK && !spend.Confirmed && action.Sale == (protocol.ShortHash{}) {
 		return protocol.Errorf(protocol.NotOwed, "device %d is barred, and another of its sales may yet be confirmed as %d:%d; "+
-			"give the whole claim number, which the payee's till shows with the payment", spend.Device, spend.Device, spend.Seq)
+			"give the whole receipt number, which the payee's till shows with the payment", spend.Device, spend.Device, spend.Seq)
 	}
 	action.Displaced = spend.Confirmed
 	return nil
@@ -30,7 +30,7 @@ func CheckClaim(ctx context.Context, reader client.Reader, action *protocol.Acti
 // checkClaims has each steward look the spends up afresh, since the ledger takes an order's word for whom they paid.
 func (orders Orders) checkClaims(ctx context.Context, reader client.Reader) error {
 	for _, order := range orders {
-		if action := order.Action; action.Kind == protocol.MakeGood && action.Displaced {
+		if action := order.Action; action.Kind.MakesGood() && action.Displaced {
 			if err := CheckClaim(ctx, reader, &action); err != nil {
 				return err
 			}

@@ -40,7 +40,7 @@ func TestOnlyTheSaleThatWasMadeGoodIsRecouped(t *testing.T) {
 
 			reader := client.New(committee.Founding, clienttest.Nodes{Committee: committee}, client.Options{}).Reader(committee.Stewards[0])
 			action := protocol.Action{Kind: protocol.MakeGood, To: shop, Amount: c.claimed.Amount, Spend: protocol.SpendID{Device: phone.Device, Seq: 2}}
-			require.ErrorContains(t, steward.CheckClaim(t.Context(), reader, &action), "claim number")
+			require.ErrorContains(t, steward.CheckClaim(t.Context(), reader, &action), "receipt number")
 
 			claim := protocol.ClaimName(action.Spend, clone.Entries[1].ShortHash())
 			_, _, err := protocol.ParseClaim(claim[:len(claim)-1])

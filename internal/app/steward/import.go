@@ -3,14 +3,13 @@ package steward
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/csv"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/export"
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -90,7 +89,7 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 // WriteCSV lists the accounts that were opened. A recovery key that the import
 // made is written after prefix, which can turn it into a link.
 func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefix string) error {
-	rows := [][]string{{"name", "account", "limit", column}}
+	rows := table.NewWriter(w, "name", "account", "limit", column)
 	for row, account := range opened {
 		if account == protocol.Reserve {
 			continue
@@ -99,7 +98,7 @@ func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefi
 		if member.Recovery == (protocol.PublicKey{}) {
 			key = prefix + m.Secret.RecoveryKey(row, account).Text()
 		}
-		rows = append(rows, []string{export.Inert(member.Name), account.String(), member.Limit.String(), key})
+		rows.Row(member.Name, account, member.Limit, key)
 	}
-	return csv.NewWriter(w).WriteAll(rows)
+	return rows.Flush()
 }

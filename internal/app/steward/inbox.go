@@ -18,6 +18,7 @@ const (
 	Waiting   State = "waiting"
 	Ready     State = "ready"     // it has its signatures, and nobody has got it through yet
 	Withdrawn State = "withdrawn" // no signature on it counts any more
+	Declined  State = "declined"  // by so many that too few are left to sign it
 	Expired   State = "expired"
 	Refused   State = "refused"
 	Done      State = "done"
@@ -36,15 +37,16 @@ type Proposal struct {
 	Refusal   protocol.Code
 	Opened    []protocol.AccountID // for each opening in turn, or Reserve if it is not open although a later one is
 
-	ids      []byte // of Orders, end to end
-	done     int    // of Orders
-	openings int    // in Orders
-	repeats  int    // of those
-	pending  Orders // those that have not been decided
+	ids      []byte                 // of Orders, end to end
+	done     int                    // of Orders
+	openings int                    // in Orders
+	repeats  int                    // of those
+	pending  Orders                 // those that have not been decided
+	outOf    [][]protocol.PublicKey // who has withdrawn from each of those
 }
 
 // Repeated reports whether all that the proposal asks for had been done before, under the same name.
-func (p *Proposal) Repeated() bool { return p.repeats == len(p.Orders) }
+func (p *Proposal) Repeated() bool { return p.repeats > 0 && p.repeats == len(p.Orders) }
 
 func (p *Proposal) count(success protocol.Code) {
 	if p.done++; success == protocol.Repeated {
@@ -61,8 +63,19 @@ func (p *Proposal) PartDone() int {
 }
 
 // CanWithdraw reports whether key's signature counts on any of the orders that may yet be carried out.
+// A declined one may, if the stewards lower the threshold.
 func (p *Proposal) CanWithdraw(key protocol.PublicKey) bool {
-	return p.State.Open() && slices.ContainsFunc(p.pending, func(o *protocol.Order) bool { return o.SignedBy(key) })
+	return (p.State.Open() || p.State == Declined) && slices.ContainsFunc(p.pending, func(o *protocol.Order) bool { return o.SignedBy(key) })
+}
+
+// DeclinedBy names the stewards who have declined all that is undecided of it, or withdrawn from that, which is the same to the ledger.
+func (p *Proposal) DeclinedBy(roster *protocol.Roster) (names []string) {
+	for _, s := range p.Orders.Bylaws(roster).Stewards {
+		if slices.Contains(p.Withdrawn, s.Key) && !slices.ContainsFunc(p.outOf, func(keys []protocol.PublicKey) bool { return !slices.Contains(keys, s.Key) }) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
 }
 
 // An Inbox is the proposals, newest first, and the clerk.
@@ -140,7 +153,7 @@ func (p *Proposal) add(order *protocol.Order, s standing) {
 	p.Orders, p.Withdrawn = append(p.Orders, order), append(p.Withdrawn, s.withdrawn...)
 	switch {
 	case s.result == nil:
-		p.pending = append(p.pending, order)
+		p.pending, p.outOf = append(p.pending, order), append(p.outOf, s.withdrawn)
 	case s.result.Code.Err() != nil:
 		p.Refusal = s.result.Code
 	default:
@@ -173,10 +186,12 @@ func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
 		p.State = Expired
 	case !some(func(o *protocol.Order) bool { return !roster.Committee().Authorize(o) }):
 		p.State = Ready
-	case some(func(o *protocol.Order) bool { return roster.Committee().StewardsAmong(o.Signatures) > 0 }):
-		p.State = Waiting
-	default:
+	case !some(func(o *protocol.Order) bool { return roster.Committee().StewardsAmong(o.Signatures) > 0 }):
 		p.State = Withdrawn
+	case len(roster.Committee().Stewards)-len(p.DeclinedBy(roster)) < roster.Committee().Threshold:
+		p.State = Declined
+	default:
+		p.State = Waiting
 	}
 }
 
@@ -192,7 +207,7 @@ func isOutdated(roster *protocol.Roster, since protocol.Point, epoch uint32) boo
 // Own returns a proposal by key that asks the same as orders, and still has its signature, or nil.
 func (in Inbox) Own(key protocol.PublicKey, orders Orders) *Proposal {
 	for _, p := range in.Proposals {
-		if p.By == key && p.CanWithdraw(key) && p.Orders.AsksSame(orders) {
+		if p.By == key && p.State.Open() && p.CanWithdraw(key) && p.Orders.AsksSame(orders) {
 			return p
 		}
 	}
@@ -291,7 +306,7 @@ func (orders Orders) CheckClerk(ctx context.Context, c *client.Client, clerk pro
 	}
 }
 
-// Withdraw voids a steward's signature on the proposal, for good.
+// Withdraw voids a steward's signature on the proposal, for good. One who has not signed declines it in this way.
 func (p *Proposal) Withdraw(ctx context.Context, c *client.Client, key ed25519.PrivateKey) error {
 	action := protocol.Action{Kind: protocol.Withdraw, Key: protocol.PublicKeyOf(key)}
 	for _, order := range p.Orders {

@@ -3,9 +3,11 @@ package steward
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -20,19 +22,23 @@ type LimitChange struct {
 // LimitChanges are the lines of a file that would change something, in order of account.
 type LimitChanges []LimitChange
 
-// ParseLimits reads a CSV file with the columns account and limit.
-func ParseLimits(text []byte) (rows LimitChanges, err error) {
+// ParseLimits reads a table with the columns account and limit.
+func ParseLimits(file []byte) (rows LimitChanges, err error) {
+	source, err := table.Open(file, accountColumn, limitColumn)
+	if err != nil {
+		return nil, err
+	}
 	lines := map[protocol.AccountID]int{}
-	err = readCSV(text, []string{"account", "limit"}, func(line int, cell func(string) string) (err error) {
-		row := LimitChange{line: line}
-		if row.Account, err = protocol.ParseAccount(cell("account")); err != nil {
+	err = source.Each(func(given table.Row) (err error) {
+		row := LimitChange{line: given.Line}
+		if row.Account, err = protocol.ParseAccount(given.Cell("account")); err != nil {
 			return err
 		}
 		if first := lines[row.Account]; first != 0 {
-			return protocol.Errorf(BadCSV, "account %s is on line %d too", row.Account, first)
+			return fmt.Errorf("account %s is on line %d too", row.Account, first)
 		}
-		row.Limit, err = protocol.ParseAmount(cell("limit"))
-		rows, lines[row.Account] = append(rows, row), line
+		row.Limit, err = protocol.ParseAmount(given.Cell("limit"))
+		rows, lines[row.Account] = append(rows, row), row.line
 		return err
 	})
 	slices.SortFunc(rows, func(a, b LimitChange) int { return cmp.Compare(a.Account, b.Account) })
@@ -58,12 +64,12 @@ func (rows LimitChanges) Preview(ctx context.Context, reader client.Reader, prog
 			}
 		}
 		if !found {
-			return nil, protocol.Errorf(BadCSV, "line %d: no member has the account %s", row.line, row.Account)
+			return nil, table.Refuse(row.line, "no member has the account %s", row.Account)
 		}
 		if row.Name, row.Was = account.Name, account.Limit; row.Limit == row.Was {
 			continue
 		} else if account.Closed {
-			return nil, protocol.Errorf(BadCSV, "line %d: account %s is closed", row.line, row.Account)
+			return nil, table.Refuse(row.line, "account %s is closed", row.Account)
 		}
 		changes = append(changes, row)
 	}

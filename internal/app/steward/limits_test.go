@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -50,5 +51,5 @@ func TestAFileOfLimitsIsNotRefusedForAnAccountThatHasJustBeenOpened(t *testing.T
 	require.Len(t, changes, 1)
 	require.Equal(t, protocol.Amount(10_00), changes[0].Was)
 	_, err = preview(account + 1)
-	fixture.WantCode(t, err, steward.BadCSV)
+	fixture.WantCode(t, err, table.BadCSV)
 }

@@ -33,6 +33,9 @@ func TestADraftOutlivesAHandoverButNotTheLossOfItsEpoch(t *testing.T) {
 			lost, drafter, ada := recovered()
 			if online {
 				fixture.Must(drafter.Recent(t.Context()))
+			} else { // It can name only those who were members at the last handover that it knows.
+				lost.HandOver()
+				drafter = client.New(lost.Roster(), clienttest.Nodes{Committee: lost}, client.Options{})
 			}
 			draft := steward.Draft(protocol.Action{Kind: protocol.SetLimit, Account: ada, Amount: 50_00}, lost.Now()).After(drafter)
 			lost.HandOver()
@@ -41,7 +44,9 @@ func TestADraftOutlivesAHandoverButNotTheLossOfItsEpoch(t *testing.T) {
 
 			kept, c, bo := recovered()
 			require.Equal(t, ada, bo)
-			kept.Pass(time.Hour)
+			if kept.Pass(time.Hour); !online {
+				kept.HandOver()
+			}
 			require.True(t, draft.Outdated(kept.Roster()))
 			fixture.WantCode(t, submit(draft, kept, c), protocol.Superseded)
 			require.Zero(t, kept.Account(bo).Limit)

@@ -1,77 +1,83 @@
 package steward
 
 import (
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"unicode"
 
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// BadCSV is the refusal of a list of members. Its message names the line.
-const BadCSV protocol.Code = "bad_csv"
+// The columns of a file of members, and of a file of limits.
+var (
+	nameColumn    = table.Column{Name: "name", Also: []string{"member name", "full name", "account name", "nombre"}, Needed: true}
+	limitColumn   = table.Column{Name: "limit", Also: []string{"credit limit", "limite", "limite de credito"}, Needed: true, Amount: true}
+	accountColumn = table.Column{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true}
+)
 
-// ParseMembers reads a CSV of members. An opening's Recovery is zero where the
-// member has brought no key.
-func ParseMembers(text []byte) (members []protocol.Opening, err error) {
-	err = readCSV(text, []string{"name", "limit"}, func(_ int, cell func(string) string) error {
-		member, err := parseMember(cell)
-		members = append(members, member)
-		return err
-	})
-	return members, err
+// A MemberList is what a file of members says.
+type MemberList struct {
+	// An opening's Recovery is zero where the member has brought no key.
+	Members []protocol.Opening
+	Unused  []string // the headings of the columns that an import leaves out
+	lines   []int    // of each member
 }
 
-// readCSV calls take for each line after the first, which must name the columns that are needed.
-func readCSV(text []byte, needed []string, take func(line int, cell func(column string) string) error) error {
-	rows := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))) // spreadsheets' byte order mark
-	if first, _, _ := bytes.Cut(text, []byte("\n")); bytes.Count(first, []byte(";")) > bytes.Count(first, []byte(",")) {
-		rows.Comma = ';' // as spreadsheets write where numbers have a decimal comma
+// ParseMembers reads a table of members.
+func ParseMembers(file []byte) (list MemberList, err error) {
+	rows, err := table.Open(file, nameColumn, limitColumn, table.Column{Name: "recovery"}, table.Column{Name: "devices"})
+	if err != nil {
+		return list, err
 	}
-	header, err := rows.Read()
-	for i := range header {
-		header[i] = strings.ToLower(strings.TrimSpace(header[i]))
-	}
-	if err != nil || slices.ContainsFunc(needed, func(column string) bool { return !slices.Contains(header, column) }) {
-		return protocol.Errorf(BadCSV, "the first line must name the columns: %s", strings.Join(needed, ", "))
-	}
-	for i, column := range header {
-		if slices.Contains(needed, column) && slices.Index(header, column) < i {
-			return protocol.Errorf(BadCSV, "line 1: two columns are called %s; rename one", column)
-		}
-	}
-	for count := 0; ; {
-		cells, err := rows.Read()
-		switch {
-		case errors.Is(err, io.EOF) && count > 0:
-			return nil
-		case errors.Is(err, io.EOF):
-			return protocol.Errorf(BadCSV, "it lists no members")
-		case err != nil:
-			return protocol.Errorf(BadCSV, "%v", err)
-		case strings.TrimSpace(strings.Join(cells, "")) == "":
-			continue // a row that was cleared in the spreadsheet
-		}
-		count++
-		line, _ := rows.FieldPos(0)
-		if i := slices.Index(header, "limit"); i >= 0 && rows.Comma == ';' {
-			cells[i] = strings.Replace(cells[i], ",", ".", 1)
-		}
-		err = take(line, func(column string) string {
-			if i := slices.Index(header, column); i >= 0 {
-				return strings.TrimSpace(cells[i])
+	balances := balanceColumns(rows.Headings)
+	err = rows.Each(func(row table.Row) error {
+		for _, at := range balances {
+			if balance, err := protocol.ParseSignedAmount(row.Cells[at]); row.Cells[at] != "" && (err != nil || balance != 0) {
+				return fmt.Errorf("the column %q has %q, but an import opens every account at 0.00; remove that column if you mean that", rows.Headings[at], row.Cells[at])
 			}
-			return ""
-		})
-		if err != nil {
-			return protocol.Errorf(BadCSV, "line %d: %v", line, err)
+		}
+		member, err := parseMember(row.Cell)
+		list.Members, list.lines = append(list.Members, member), append(list.lines, row.Line)
+		return err
+	})
+	if err == nil {
+		list.Unused, err = rows.Unused(), list.refuseTotals()
+	}
+	return list, err
+}
+
+func balanceColumns(headings []string) (places []int) {
+	for at, heading := range headings {
+		if folded := protocol.Fold(heading); strings.Contains(folded, "balance") || hasWord(heading, "bal", "saldo", "solde") {
+			places = append(places, at)
 		}
 	}
+	return places
+}
+
+// refuseTotals finds a row that adds up the others. A member may be called Suma, or happen to have
+// the sum of two others' limits, so a row is a total only by its plain name, or by two signs together.
+func (list MemberList) refuseTotals() error {
+	var sum protocol.Amount
+	terms := 0
+	for i, member := range list.Members {
+		named := slices.Contains([]string{"total", "totals", "subtotal", "sub total", "grand total", "general total"}, protocol.NameKey(member.Name))
+		hinted := hasWord(member.Name, "total", "totals", "totales", "subtotal", "sum", "suma", "all") || i == len(list.Members)-1 && terms >= 3
+		if named || hinted && sum > 0 && member.Limit == sum {
+			return table.Refuse(list.lines[i], "%q, with %s, looks like a total of the rows above it; remove that row, or if it is a member, open that account by itself", member.Name, member.Limit)
+		}
+		if sum += member.Limit; member.Limit > 0 {
+			terms++
+		}
+	}
+	return nil
+}
+
+func hasWord(text string, words ...string) bool {
+	return slices.ContainsFunc(protocol.Words(text), func(word string) bool { return slices.Contains(words, word) })
 }
 
 func parseMember(cell func(column string) string) (member protocol.Opening, err error) {
@@ -81,8 +87,14 @@ func parseMember(cell func(column string) string) (member protocol.Opening, err 
 	if strings.ContainsRune(member.Name, unicode.ReplacementChar) {
 		return member, errors.New("a letter of the name cannot be read; save the file as CSV in UTF-8")
 	}
+	if strings.ContainsFunc(member.Name, unicode.IsControl) {
+		return member, fmt.Errorf("the name %q has a line break, a tab or another control character; remove it", member.Name)
+	}
+	if len(member.Name) > protocol.MaxNameBytes {
+		return member, fmt.Errorf("the name is too long; there is room for %q", strings.ToValidUTF8(member.Name[:protocol.MaxNameBytes], ""))
+	}
 	if member.Limit, err = protocol.ParseAmount(cell("limit")); err != nil {
-		return member, err
+		return member, fmt.Errorf("the limit %w", err)
 	}
 	if key := cell("recovery"); key != "" {
 		if err := member.Recovery.UnmarshalText([]byte(key)); err != nil {

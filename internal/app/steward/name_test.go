@@ -15,8 +15,8 @@ import (
 )
 
 func TestSpacesAroundAReferenceDoNotMakeItAnother(t *testing.T) {
-	for _, kind := range []protocol.ActionKind{protocol.PayOut, protocol.WriteOff, protocol.SetLevy} {
-		a := protocol.Action{Kind: kind, Amount: 1, Levy: protocol.Levy{Monthly: 1}, AtOnce: kind == protocol.SetLevy, Ref: " inv7 "}
+	for _, kind := range []protocol.ActionKind{protocol.PayOut, protocol.WriteOff, protocol.ChargeDues} {
+		a := protocol.Action{Kind: kind, Amount: 1, Ref: " inv7 "}
 		require.NoError(t, steward.Name(&a, time.Time{}))
 		require.Equal(t, "inv7", a.Ref)
 	}
@@ -53,14 +53,13 @@ func TestDuesThatChargeNothingNowAreRefusedWhoeverDraftedThem(t *testing.T) {
 	c, ledger := client.New(committee.Founding, clienttest.Nodes{Committee: committee}, client.Options{}), committee.Founding.Ledger
 	now := fixture.Must(c.Recent(t.Context())).Time.Std()
 	for _, ref := range []string{"", "q"} {
-		action := protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Share: 100}, AtOnce: true, Ref: ref}
+		action := protocol.Action{Kind: protocol.ChargeDues, Ref: ref}
 		orders := steward.Draft(action, now).After(c)
 		orders.Sign(ledger, committee.Stewards[0])
 		_, err := steward.ParseOrders(ledger, fixture.Must(orders.Encode()))
-		fixture.WantCode(t, err, protocol.NotOwed)
+		fixture.WantCode(t, err, protocol.BadAmount)
 		_, err = orders.Propose(t.Context(), c, committee.Stewards[0])
-		fixture.WantCode(t, err, protocol.NotOwed)
-		fixture.WantCode(t, steward.Name(&action, now), protocol.NotOwed)
+		fixture.WantCode(t, err, protocol.BadAmount)
 	}
 	require.NoError(t, steward.Name(&protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Share: 100}}, now))
 }

@@ -4,7 +4,6 @@ package steward
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -99,9 +98,6 @@ func (orders Orders) Outdated(roster *protocol.Roster) bool {
 // Name gives an action that moves money the reference under which it happens once, if its steward gave none.
 // Nothing but its steward can tell one pay-out or write-off from the next, so that must have one. now is the ledger's time.
 func Name(a *protocol.Action, now time.Time) error {
-	if err := checkCharge(a); err != nil {
-		return err
-	}
 	switch a.Ref = strings.TrimSpace(a.Ref); { // Nobody sees a space at either end, so it must not make a new name.
 	case a.Ref != "":
 		return checkRef(a.Ref)
@@ -109,16 +105,8 @@ func Name(a *protocol.Action, now time.Time) error {
 		return protocol.Errorf("no_reference", "a pay-out needs a reference of its own, such as an invoice's number, so that it is made only once")
 	case a.Kind == protocol.WriteOff && a.Amount > 0:
 		return protocol.Errorf("no_reference", "a write-off needs a reference of its own, such as the board's minute, so that it is made only once")
-	case a.Kind == protocol.SetLevy && a.AtOnce:
+	case a.Kind == protocol.ChargeDues:
 		a.Ref = now.UTC().Format(protocol.MonthName)
-	}
-	return nil
-}
-
-// checkCharge refuses to charge a month of nothing. The ledger gives such dues no name, so their reference would not hold.
-func checkCharge(a *protocol.Action) error {
-	if a.AtOnce && a.Levy.Monthly == 0 {
-		return protocol.Errorf(protocol.NotOwed, "with no monthly amount there is no month to charge now; give one, or set the dues without charging a month")
 	}
 	return nil
 }
@@ -136,7 +124,7 @@ func checkRef(ref string) error {
 // checkRefs is for orders that somebody else may have drafted.
 func (orders Orders) checkRefs() error {
 	for _, order := range orders {
-		if err := cmp.Or(checkCharge(&order.Action), checkRef(order.Action.Ref)); err != nil {
+		if err := checkRef(order.Action.Ref); err != nil {
 			return err
 		}
 	}

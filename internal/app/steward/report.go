@@ -3,16 +3,13 @@ package steward
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
-	"fmt"
 	"io"
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/export"
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -26,16 +23,56 @@ type ReportWish struct {
 // A Report is a whole report, in order.
 type Report struct {
 	protocol.Report
-	Spec protocol.ReportSpec `json:"report"`
+	Spec  protocol.ReportSpec `json:"report"`
+	Trade []Column            `json:"columns,omitempty"`
 }
+
+// AboutTrade says what the report of trade by month shows.
+const AboutTrade = "Each month's sales, less refunds, and what the cooperative collected and paid."
+
+// A Column is one figure for each of a report's months. The first is the one to chart.
+type Column struct {
+	Title   string            `json:"title"`
+	Amounts []protocol.Amount `json:"amounts"`
+}
+
+func (r Report) brokenDown() bool { return len(r.Months) > 0 && r.Months[0].Breakdown != nil }
+
+func (r Report) columns() (columns []Column) {
+	add := func(title string, figure func(protocol.Month) protocol.Amount) {
+		column := Column{Title: title}
+		for _, m := range r.Months {
+			column.Amounts = append(column.Amounts, figure(m))
+		}
+		columns = append(columns, column)
+	}
+	if !r.brokenDown() {
+		add("Amount", func(m protocol.Month) protocol.Amount { return m.Amount })
+		return columns
+	}
+	add("Net sales", protocol.Month.Net)
+	add("Sales", func(m protocol.Month) protocol.Amount { return m.Sales })
+	add("Refunds", func(m protocol.Month) protocol.Amount { return m.Refunds })
+	add("Dues", func(m protocol.Month) protocol.Amount { return m.Dues })
+	add("Paid out", func(m protocol.Month) protocol.Amount { return m.PaidOut })
+	add("Written off", func(m protocol.Month) protocol.Amount { return m.WrittenOff })
+	add("Made good", func(m protocol.Month) protocol.Amount { return m.MadeGood })
+	return columns
+}
+
+// heading is a title as a CSV file has it.
+func heading(title string) string { return strings.ReplaceAll(strings.ToLower(title), " ", "_") }
 
 // ReadReport joins a report's pages, and calls progressed for each. If only the first rows
 // are wanted, the nodes pick those of each page, so that little is sent however many accounts are listed.
 func ReadReport(ctx context.Context, reader client.Reader, wish ReportWish, progressed func()) (r Report, err error) {
 	q := protocol.Query{Report: wish.Kind}
 	if wish.Kind == protocol.TradeReport {
-		r.Spec = protocol.ReportSpec{Kind: wish.Kind, Title: "Trade by month", About: "The payments confirmed in each month, refunds too."}
-		r.Report, err = reader.Report(ctx, q, progressed)
+		r.Spec = protocol.ReportSpec{Kind: wish.Kind, Title: "Trade by month", About: AboutTrade}
+		if r.Report, err = reader.Report(ctx, q, progressed); !r.brokenDown() {
+			r.Spec.About = "All payments confirmed in each month, with refunds added in. They are told apart once the stewards move the ledger to version 2 of the rules."
+		}
+		r.Trade = r.columns()
 		return r, err
 	}
 	if r.Spec, err = wish.Kind.Spec(); err != nil {
@@ -54,24 +91,28 @@ func ReadReport(ctx context.Context, reader client.Reader, wish ReportWish, prog
 	return r, err
 }
 
-// WriteCSV writes the report for a spreadsheet. Dates are in UTC.
+// WriteCSV writes the report for a spreadsheet.
 func (r Report) WriteCSV(w io.Writer) error {
 	if r.Spec.Kind == protocol.TradeReport {
-		lines := [][]string{{"month", "payments", "amount"}}
-		for _, m := range r.Months {
-			lines = append(lines, []string{m.Month, fmt.Sprint(m.Spends), m.Amount.String()})
+		headings := []string{"month", "payments"}
+		for _, column := range r.Trade {
+			headings = append(headings, heading(column.Title))
 		}
-		return csv.NewWriter(w).WriteAll(lines)
+		out := table.NewWriter(w, headings...)
+		for i, m := range r.Months {
+			cells := []any{m.Month, m.Spends}
+			for _, column := range r.Trade {
+				cells = append(cells, column.Amounts[i])
+			}
+			out.Row(cells...)
+		}
+		return out.Flush()
 	}
-	lines := [][]string{{"account", "name", "balance", "limit", strings.ReplaceAll(strings.ToLower(r.Spec.Amount), " ", "_"), "last_used"}}
+	out := table.NewWriter(w, "account", "name", "balance", "limit", heading(r.Spec.Amount), "last_used")
 	for _, row := range r.Rows {
-		used := ""
-		if row.Used > 0 {
-			used = row.Used.Std().UTC().Format(time.DateOnly)
-		}
-		lines = append(lines, []string{row.Account.String(), export.Inert(row.Name), row.Balance.String(), row.Limit.String(), row.Amount.String(), used})
+		out.Row(row.Account, row.Name, row.Balance, row.Limit, row.Amount, table.Day(row.Used))
 	}
-	return csv.NewWriter(w).WriteAll(lines)
+	return out.Flush()
 }
 
 // A Duplicate is a line of an import whose name an account, an earlier line or a waiting proposal has already.
@@ -84,21 +125,16 @@ type Duplicate struct {
 }
 
 // Duplicates looks for them in a file of members. It calls progressed for each page of the ledger that it reads.
-func (in Inbox) Duplicates(ctx context.Context, reader client.Reader, text []byte, progressed func()) ([]Duplicate, error) {
+func (in Inbox) Duplicates(ctx context.Context, reader client.Reader, list MemberList, progressed func()) ([]Duplicate, error) {
 	found, rest, lines, waiting := []Duplicate{}, []Duplicate(nil), map[string]int{}, in.waitingNames()
-	err := readCSV(text, []string{"name", "limit"}, func(line int, cell func(string) string) error {
-		member, err := parseMember(cell)
+	for i, member := range list.Members {
 		key := protocol.NameKey(member.Name)
-		row := Duplicate{Line: line, Name: member.Name, Earlier: lines[key], Proposal: waiting[key]}
-		if lines[key] = cmp.Or(row.Earlier, line); row.Earlier > 0 || row.Proposal != (protocol.ShortHash{}) {
+		row := Duplicate{Line: list.lines[i], Name: member.Name, Earlier: lines[key], Proposal: waiting[key]}
+		if lines[key] = cmp.Or(row.Earlier, row.Line); row.Earlier > 0 || row.Proposal != (protocol.ShortHash{}) {
 			found = append(found, row)
 		} else {
 			rest = append(rest, row)
 		}
-		return err
-	})
-	if err != nil {
-		return nil, err
 	}
 	open, err := withAccounts(ctx, reader, rest, progressed)
 	found = append(found, open...)

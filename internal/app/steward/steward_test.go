@@ -86,8 +86,8 @@ func FuzzWhateverParsesCanBeSubmitted(f *testing.F) {
 	f.Add("name,limit,devices\nMill,5," + strings.Repeat("ab", 32))
 	f.Add(`{"action":{"kind":"change_committee"}}`)
 	f.Fuzz(func(t *testing.T, text string) {
-		if members, err := steward.ParseMembers([]byte(text)); err == nil {
-			sent(t, steward.Import{Members: members}.Orders())
+		if list, err := steward.ParseMembers([]byte(text)); err == nil {
+			sent(t, steward.Import{Members: list.Members}.Orders())
 		}
 		if orders, err := steward.ParseOrders(ledger, []byte(text)); err == nil {
 			sent(t, orders)

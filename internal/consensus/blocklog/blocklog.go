@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
@@ -24,7 +23,6 @@ type Log struct {
 	series disk.Series
 	limits Limits
 	decode func([]byte) (Block, error)
-	filled atomic.Int64 // files, since it was opened
 
 	mu        sync.Mutex
 	files     []*logFile // oldest first; the last is being written
@@ -165,7 +163,6 @@ func (l *Log) Save(d Block) error {
 	if f.size < l.limits.Bytes && f.blocks < l.limits.Blocks && f.records < l.limits.Records {
 		return nil
 	}
-	l.filled.Add(1)
 	return l.startFile()
 }
 
@@ -265,6 +262,3 @@ func (l *Log) forget(released int64) (gone []*logFile) {
 	}
 	return gone
 }
-
-// FilesFilled is how many files have been filled since the log was opened.
-func (l *Log) FilesFilled() int { return int(l.filled.Load()) }

@@ -21,8 +21,10 @@ const Lifetime = protocol.DefaultGrantLifetime
 
 // Options found a Committee. The zero value is the one that New uses.
 type Options struct {
-	Nodes int // 0 means seven
-	// Now, if set, dates each block, and should start at fixture.Founded. Without
+	Nodes   int           // 0 means seven
+	Rules   int           // 0 means the newest
+	Founded protocol.Time // 0 means fixture.Founded
+	// Now, if set, dates each block, and should start at Founded. Without
 	// it, each block takes a millisecond and Pass moves the clock.
 	Now func() time.Time
 	// Unchecked takes commands' signatures on trust, for speed.
@@ -67,10 +69,10 @@ func New(t testing.TB) *Committee {
 
 // Found founds a ledger. What must succeed and does not panics.
 func Found(o Options) *Committee {
-	coop := fixture.New("Test", cmp.Or(o.Nodes, 7))
+	coop := fixture.NewAt(cmp.Or(o.Founded, fixture.Founded), cmp.Or(o.Rules, protocol.NewestRules), "Test", cmp.Or(o.Nodes, 7))
 	c := &Committee{
 		Founding: coop.Roster, Stewards: coop.Stewards, fail: log.Panic, coop: coop, unchecked: o.Unchecked, secrets: protocol.SecretsOf(fixture.Seal), clock: o.Now,
-		ledger: ledger.New(coop.Charter), now: fixture.Founded.Std(), history: newHistory(),
+		ledger: ledger.New(coop.Charter), now: coop.Charter.Founded.Std(), history: newHistory(),
 	}
 	c.follow(coop.Roster)
 	c.apply()
@@ -133,6 +135,13 @@ func (c *Committee) Height() uint64 {
 	return c.ledger.Height()
 }
 
+// Rush reports whether there is one.
+func (c *Committee) Rush() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ledger.Rush()
+}
+
 // Latest returns the newest certificate.
 func (c *Committee) Latest() protocol.Certificate {
 	c.mu.Lock()
@@ -186,6 +195,17 @@ func (c *Committee) Submit(command []byte) (*protocol.Confirmation, error) {
 	}
 	applied := c.apply(v)
 	return applied.Confirmation(0, c.certify()), nil
+}
+
+// Replay makes one block of some commands that a ledger has applied before.
+func (c *Committee) Replay(commands ...[]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var verified []*protocol.Verified
+	for _, command := range commands {
+		verified = append(verified, fixture.Must(c.verifier.ForArchive().Verify(command)))
+	}
+	c.apply(verified...)
 }
 
 // Recall confirms a recall, as a node may at any time. It must have an answer.

@@ -74,7 +74,7 @@ func ordered[T any](list []T, backward bool) iter.Seq2[int, T] {
 }
 
 // statement counts its cursor from the oldest line, so that, like a node's, it holds at a later height.
-func (h history) statement(q *protocol.Query) *protocol.Statement {
+func (h history) statement(q *protocol.Query) (*protocol.Statement, error) {
 	lines, page := slices.Collect(h.lines(q)), new(protocol.Statement)
 	flipped := func(place int) int {
 		if q.Newest {
@@ -83,14 +83,16 @@ func (h history) statement(q *protocol.Query) *protocol.Statement {
 		return place
 	}
 	start := 0
-	if cursor, n := binary.Uvarint(q.Cursor); n > 0 {
+	if height, ok := protocol.HeightOfCursor(q.Cursor); ok && q.Newest {
+		start = sort.Search(len(lines), func(i int) bool { return lines[i].Height <= height })
+	} else if cursor, n := binary.Uvarint(q.Cursor); n > 0 {
 		start = min(max(flipped(int(cursor)), 0), len(lines))
 	}
 	end := min(start+q.PageSize(), len(lines))
 	if page.Entries = lines[start:end]; end < len(lines) {
 		page.Next = binary.AppendUvarint(nil, uint64(flipped(end)))
 	}
-	return page
+	return page, nil
 }
 
 func (h history) tell(q *protocol.Query, views []protocol.SpendView) {
@@ -107,7 +109,13 @@ func (h history) tell(q *protocol.Query, views []protocol.SpendView) {
 				entries = append(entries, e)
 			}
 		}
-		views[i].Line, views[i].Bounced = p.Tell(q, i, &entries[s.Seq-p.Run.First])
+		switch e := &entries[s.Seq-p.Run.First]; {
+		case q.Account != p.Account && q.Account != e.To, len(q.ShortHashes) > 0 && q.ShortHashes[i] != e.ShortHash():
+		case p.Bounces(e):
+			views[i].Bounced = true
+		default:
+			views[i].Line = new(p.SpendLine(s.Seq, e))
+		}
 	}
 }
 
@@ -121,6 +129,7 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		return nil, err
 	}
 	view = new(protocol.View)
+	screen := c.ledger.ScreenFor(q)
 	switch q.Kind {
 	case protocol.QueryAccount:
 		view.Account, err = c.ledger.Account(q.Height, q.Account)
@@ -130,8 +139,10 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		view.Inbox, err = c.ledger.Inbox(q)
 	case protocol.QueryReport:
 		view.Report, err = c.ledger.Report(q)
+	case protocol.QueryReference:
+		view.Reference, err = c.ledger.Reference(q)
 	case protocol.QueryStatement:
-		view.Statement = c.history.statement(q)
+		view.Statement, err = screen.Statement(q, c.history.statement)
 	case protocol.QuerySpends:
 		view.Spends, err = c.ledger.Spends(q.Height, q.Spends)
 		c.history.tell(q, view.Spends)
@@ -141,11 +152,11 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		now := *q
 		now.Height = c.ledger.Height()
 		err = c.ledger.Update(&now, view)
-		if c.history.tell(&now, view.Spends); q.Limit > 0 {
-			view.Statement = c.history.statement(&now)
+		if c.history.tell(&now, view.Spends); q.Limit > 0 && err == nil {
+			view.Statement, err = screen.Statement(&now, c.history.statement)
 		}
 	}
-	c.ledger.ScreenFor(q).Apply(q, view.Spends)
+	screen.Apply(q, view)
 	if dated.Height = c.ledger.Height(); err == nil && q.Named {
 		err = c.ledger.NameParties(&dated, view)
 	}

@@ -1,15 +1,20 @@
-// Package admission decides what gets into a node, and when. There are three rules:
+// Package admission decides what gets into a node, and when. There are four rules:
 //
-//   - New callers are let in as fast as the node finishes requests, so a crowd waits in the
+//   - New callers are let in as fast as the node finishes commands, so a crowd waits in the
 //     kernel's queue, where it costs nothing. Turning it away would cost a handshake and an upload each.
 //   - All work for callers and peers takes its turn in one queue, refills first.
+//   - Reads never slow the door, since a refill may be next in line there. They get fewer cores as commands pile up,
+//     and a device whose read can wait does so in the Lobby.
 //   - Each account has an allowance, so that no member can fill the node. The stewards share a part of the queue instead.
 package admission
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,6 +28,9 @@ import (
 const (
 	// overfull is the fullness beyond which hand-ins that come with a query are left for later.
 	overfull = 2
+	// A node is crowded if its commands under way fill it to leastCrowded, and with the callers at its door would fill it to
+	// crowdedBacklog. So neither strangers at the door nor a slow committee is enough. It stays so for crowdLingers.
+	leastCrowded, crowdedBacklog, crowdLingers = 0.25, 1.5, 300 * time.Millisecond
 	// maxRepeats is how many commands that can change nothing may be under way. Anyone who has seen a
 	// command can replay it, so these do not count towards the load, and hold up no caller.
 	maxRepeats = 256
@@ -36,6 +44,8 @@ const (
 	maxUnsigned = 32 << 20
 	// maxStewardReads is how many queries of one steward's key may be under way. Each holds memory and a connection.
 	maxStewardReads = 32
+	// turnPatience is how long a member's query waits for its turn. Its caller must still be there when it is answered.
+	turnPatience = 5 * time.Second
 )
 
 // Costs are measured in time. An allowance is one second of cost for each second that passes, and up to runAhead can be used at once.
@@ -61,14 +71,21 @@ const (
 
 // A Gate holds what the package's rules need to remember. A node has one for its whole life.
 type Gate struct {
-	Load     throttle.Load // of the commands and queries that have proved a key
+	Load     throttle.Load // of the commands that have proved a key
 	Queue    *throttle.Queue
+	Lobby    *Lobby
 	Accusing *semaphore.Weighted // one accusation of a device at a time
 	Unsigned *semaphore.Weighted // the bytes of answers that wait for signatures; nobody waits for this room
 
+	queued    atomic.Pointer[func() int] // see Watch
+	crowdedAt atomic.Pointer[time.Time]
+
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
-	// stewards comes before Queue, for their queries.
+	// lookUps comes before Queue, for all queries.
+	lookUps   *throttle.Queue
+	lookingUp atomic.Int32
+	// stewards comes before lookUps, for their queries.
 	stewards *throttle.Queue
 	// recalls is the line of orders that wait for a recall to stand for them.
 	recalls *throttle.Queue
@@ -78,9 +95,9 @@ type Gate struct {
 
 // NewGate returns a gate with nothing under way.
 func NewGate() *Gate {
-	return &Gate{
-		// The rest of the cores are left for consensus and for connections.
-		Queue:    throttle.NewQueue(max(runtime.GOMAXPROCS(0)*3/4, 2)),
+	cores := max(runtime.GOMAXPROCS(0)*3/4, 2) // The rest are left for consensus and for connections.
+	g := &Gate{
+		Lobby:    NewLobby(),
 		Accusing: semaphore.NewWeighted(1),
 		Unsigned: semaphore.NewWeighted(maxUnsigned),
 		senders:  throttle.NewLimiter[sender](runAhead),
@@ -88,6 +105,10 @@ func NewGate() *Gate {
 		stewards: throttle.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
 		recalls:  throttle.NewQueue(1),
 	}
+	// Look-ups leave a turn for checking orders and hand-ins, however long they take.
+	g.Queue = throttle.NewElasticQueue(func() int { return max(cores, int(g.lookingUp.Load())+1) })
+	g.lookUps = throttle.NewElasticQueue(func() int { return max(int(math.Ceil(float64(cores)*(1-g.Load.Fullness()))), 1) })
+	return g
 }
 
 // Check runs verify, which checks a caller's signature, in its turn. The caller has not yet
@@ -99,13 +120,25 @@ func (g *Gate) Check(ctx context.Context, priority throttle.Priority, verify fun
 // LookUp runs work, which answers a query signed by key, in the turn of its groups. Stewards read whole books, so they
 // have no allowance. But together they get only a quarter of the cores, which their keys share evenly.
 func (g *Gate) LookUp(ctx context.Context, reader ledger.Holder, key protocol.PublicKey, groups []any, work func()) (err error) {
-	inTurn := func() { err = g.Queue.Do(ctx, throttle.Ordinary, groups, work) }
-	if !reader.IsSteward() {
-		inTurn()
-	} else if gone := g.stewards.Do(ctx, throttle.Ordinary, append(groups, key), inTurn); gone != nil {
-		return gone
+	if reader.IsSteward() {
+		gone := g.stewards.Do(ctx, throttle.Ordinary, append(groups, key), func() { err = g.lookUp(ctx, groups, work) })
+		return cmp.Or(gone, err)
 	}
-	return err
+	waiting, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	if g.lookUp(waiting, groups, work) != nil {
+		return cmp.Or(ctx.Err(), errReadsWait)
+	}
+	return nil
+}
+
+func (g *Gate) lookUp(ctx context.Context, groups []any, work func()) (err error) {
+	gone := g.lookUps.Do(ctx, throttle.Ordinary, groups, func() {
+		g.lookingUp.Add(1)
+		defer g.lookingUp.Add(-1)
+		err = g.Queue.Do(ctx, throttle.Ordinary, groups, work)
+	})
+	return cmp.Or(gone, err)
 }
 
 // BeginStewardRead counts a steward's query until end is called, or refuses it if the key has too many under way.
@@ -116,6 +149,19 @@ func (g *Gate) BeginStewardRead(key protocol.PublicKey) (end func(), err error) 
 		return nil, tooOften(commandCost)
 	}
 	return func() { places.Release(1) }, nil
+}
+
+// Watch gives the gate a count of the callers that wait to be let in.
+func (g *Gate) Watch(queued func() int) { g.queued.Store(&queued) }
+
+// Crowded reports whether the node has more refills to do than it can finish in a second or so.
+func (g *Gate) Crowded() bool {
+	now := time.Now()
+	if queued := g.queued.Load(); queued != nil && g.Load.Fullness() > leastCrowded && g.Load.Backlog((*queued)()) > crowdedBacklog {
+		g.crowdedAt.Store(&now)
+	}
+	at := g.crowdedAt.Load()
+	return at != nil && now.Sub(*at) < crowdLingers
 }
 
 // Overfull reports whether hand-ins that come with a query must be left for later.

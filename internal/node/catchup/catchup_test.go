@@ -82,7 +82,7 @@ func TestAPeerIsServedOneReplyAtATimeAndOnlySoFast(t *testing.T) {
 	meshes[0].SetPeers(addresses)
 	meshes[1].SetPeers(addresses)
 	var atWork, served atomic.Int32
-	serve(meshes[0], TopicSpan, 0, func(context.Context, []uint64) ([][]byte, error) {
+	new(Server).serve(meshes[0], TopicSpan, 0, func(context.Context, []uint64) ([][]byte, error) {
 		defer atWork.Add(-1)
 		if atWork.Add(1) > 1 {
 			t.Error("two replies are being made for one peer")

@@ -75,7 +75,7 @@ type race[T any] struct {
 func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee, r request[T]) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	unasked := p.speed.fastestFirst(p.mesh.Peers())
+	unasked := p.speed.fastestFirst(p.sources())
 	attempts, arrived := make(chan attempt[T], len(unasked)), new(atomic.Int64)
 	race := race[T]{committee: committee, best: attempt[T]{err: ErrNoneHas}}
 	for len(race.waiting)+len(unasked) > 0 {

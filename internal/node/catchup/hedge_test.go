@@ -49,13 +49,13 @@ func (c chain) certificate(height uint64) *protocol.Certificate {
 
 // drip has a member answer at once and truthfully, but with only a few blocks.
 func (c chain) drip(m *member, count uint64) {
-	serve(m.mesh, TopicSpan, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
+	new(Server).serve(m.mesh, TopicSpan, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
 		if last := args[0] + count - 1; last < uint64(len(c.blocks)) {
 			return append([][]byte{c.certificate(last).Encode()}, c.blocks[args[0]:last+1]...), nil
 		}
 		return nil, nil
 	})
-	serve(m.mesh, TopicRun, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
+	new(Server).serve(m.mesh, TopicRun, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
 		previous := coop.Ledger
 		if args[0] > 1 {
 			previous = c.outcomes[args[0]-1].Hash(coop.Ledger)

@@ -22,8 +22,8 @@ func offer(m *member, blocks [][]byte) {
 		}
 		return rest
 	}
-	serve(m.mesh, TopicBlock, 2, func(_ context.Context, args []uint64) ([][]byte, error) { return from(args[0]), nil })
-	serve(m.mesh, TopicDigest, 1, func(_ context.Context, args []uint64) (digests [][]byte, _ error) {
+	new(Server).serve(m.mesh, TopicBlock, 2, func(_ context.Context, args []uint64) ([][]byte, error) { return from(args[0]), nil })
+	new(Server).serve(m.mesh, TopicDigest, 1, func(_ context.Context, args []uint64) (digests [][]byte, _ error) {
 		for _, block := range from(args[0]) {
 			digest := protocol.HashOf(block)
 			digests = append(digests, digest[:])

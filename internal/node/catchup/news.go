@@ -43,7 +43,7 @@ func (p *Peers) Listen(ctx context.Context, roster *protocol.Roster, done func(N
 	defer listeners.Wait()
 	defer cancel()
 	replies := make(chan reply)
-	for _, id := range p.mesh.Peers() {
+	for _, id := range p.sources() {
 		listeners.Go(func() { p.listenTo(ctx, id, roster.Epoch(), replies) })
 	}
 	committee, heard := roster.Committee(), map[peer.ID]bool{}
@@ -76,7 +76,7 @@ func (p *Peers) listenTo(ctx context.Context, id peer.ID, epoch uint32, replies 
 			pause, awaited = min(2*pause, longestPause), 0
 			continue
 		}
-		pause, awaited = shortestPause, NewsEvery
+		pause, awaited = p.newsPause, p.newsEvery
 		if certificate, err := protocol.DecodeCertificate(r.parts[0]); err == nil {
 			awaited += certificate.Outcome.Height // a false height only delays this peer's own news
 		}

@@ -2,12 +2,14 @@ package catchup
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -34,4 +36,20 @@ func TestAnOldNodeHearsOfNewRulesThoughItCannotReadALaterHandover(t *testing.T) 
 	defer cancel()
 	news := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") }).Listen(ctx, coop.Roster, func(news News) bool { return news.Enough })
 	require.True(t, news.Roster.Outdated(), "it knows only of epoch %d", news.Roster.Epoch())
+}
+
+// A frozen node listens to its mirror for as long as the stewards take, and must go on telling them the mirror's height.
+func TestAMachineTellsItsHeightWhileAnotherCallWaitsForItsNews(t *testing.T) {
+	members, ctx := link(t, coop.Roster, asSent)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	asked, waiting := members[1].mesh, make(chan struct{})
+	archive := fixture.Must(store.Open(t.TempDir(), store.Options{}))
+	t.Cleanup(func() { archive.Close() })
+	isWaiting := sync.OnceFunc(func() { close(waiting) })
+	Serve(asked, archive, func() *protocol.Roster { return coop.Roster }, func() bool { isWaiting(); return false })
+	go call(ctx, members[0].mesh, asked.Self(), TopicNews, []uint64{0, NewsEvery})
+	<-waiting
+	_, err := NewPeers(members[0].mesh, func(peer.ID) {}).NewsOf(ctx, asked.Self(), coop.Roster)
+	require.NoError(t, err)
 }

@@ -18,6 +18,12 @@ const callTimeout, maxExtensions = 5 * time.Second, 7
 
 // Peers asks a node's peers for what it has missed.
 type Peers struct {
+	// AskMirrors, if set, says when to ask the node's mirrors too. At other times a node does not depend on them.
+	AskMirrors func() bool
+
+	newsEvery uint64 // blocks
+	newsPause time.Duration
+
 	mesh  *peer.Mesh
 	lies  func(from peer.ID)
 	speed speeds
@@ -29,7 +35,9 @@ type Peers struct {
 }
 
 // NewPeers asks over mesh, and tells lies of each reply that no honest peer could have given.
-func NewPeers(mesh *peer.Mesh, lies func(from peer.ID)) *Peers { return &Peers{mesh: mesh, lies: lies} }
+func NewPeers(mesh *peer.Mesh, lies func(from peer.ID)) *Peers {
+	return &Peers{mesh: mesh, lies: lies, newsEvery: NewsEvery, newsPause: shortestPause}
+}
 
 // blame reports a reply that failed its check, unless an honest peer's could have.
 func (p *Peers) blame(from peer.ID, err error) {

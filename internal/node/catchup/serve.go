@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ const (
 	// TopicNews takes an epoch and a height. The reply is the highest certificate, then the handovers since that epoch. It
 	// waits until there is such a handover, or a certificate that high.
 	TopicNews peer.Topic = "news"
+	// TopicLatest takes an epoch. The reply is as for TopicNews, but at once: calls on one topic wait for each other.
+	TopicLatest peer.Topic = "latest"
 	// TopicHandovers takes an epoch. The reply is the handovers since that epoch, at once.
 	TopicHandovers peer.Topic = "handovers"
 	// TopicSpan takes a height. The reply is a certificate, then the blocks from that height up to it; or, if they would
@@ -51,6 +54,7 @@ type Server struct {
 	roster  func() *protocol.Roster
 	eager   func() bool
 	changed atomic.Pointer[chan struct{}] // closed and replaced by Announce
+	turns   sync.Map                      // of turn, by queue
 }
 
 // Serve starts answering peers. While eager returns true, news is sent before it is due; only the liars in tests pass
@@ -60,24 +64,25 @@ func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster
 	s.changed.Store(new(make(chan struct{})))
 	// A node that has left is still a peer, so that it hears of handovers and can be asked for blocks. It is given none.
 	readers := func(id peer.ID) bool {
-		return roster().Committee().Index(protocol.PublicKey(id)) >= 0 || mesh.Invited(id)
+		return roster().Committee().Index(protocol.PublicKey(id)) >= 0 || mesh.Invited(id) || slices.Contains(mesh.Mirrors(), id)
 	}
-	serve(mesh, TopicNews, 2, s.news)
-	serve(mesh, TopicHandovers, 1, func(_ context.Context, args []uint64) (reply [][]byte, _ error) {
+	s.serve(mesh, TopicNews, 2, s.news)
+	s.serve(mesh, TopicLatest, 1, func(ctx context.Context, args []uint64) ([][]byte, error) { return s.news(ctx, append(args, 0)) })
+	s.serve(mesh, TopicHandovers, 1, func(_ context.Context, args []uint64) (reply [][]byte, _ error) {
 		for _, handover := range roster().HandoversSince(uint32(args[0])) {
 			reply = append(reply, handover.Encode())
 		}
 		return reply, nil
 	})
-	serveTo(mesh, readers, TopicSpan, 1, s.span)
-	serveTo(mesh, readers, TopicRun, 1, func(ctx context.Context, args []uint64) ([][]byte, error) {
+	s.serveTo(mesh, readers, TopicSpan, 1, s.span)
+	s.serveTo(mesh, readers, TopicRun, 1, func(ctx context.Context, args []uint64) ([][]byte, error) {
 		previous, blocks, err := archive.RunTo(ctx, roster().Ledger, args[0], spanBytes)
 		return append([][]byte{previous[:]}, blocks...), err
 	})
-	serveTo(mesh, readers, TopicBlock, 2, func(ctx context.Context, args []uint64) ([][]byte, error) {
+	s.serveTo(mesh, readers, TopicBlock, 2, func(ctx context.Context, args []uint64) ([][]byte, error) {
 		return s.blocks(ctx, args[0], args[1])
 	})
-	serveTo(mesh, readers, TopicDigest, 1, s.digests)
+	s.serveTo(mesh, readers, TopicDigest, 1, s.digests)
 	return s
 }
 
@@ -149,12 +154,11 @@ func (s *Server) span(_ context.Context, args []uint64) ([][]byte, error) {
 	return append([][]byte{span.Certificate.Encode()}, span.Blocks...), nil
 }
 
-func serve(mesh *peer.Mesh, topic peer.Topic, argCount int, answer func(ctx context.Context, args []uint64) ([][]byte, error)) {
-	serveTo(mesh, func(peer.ID) bool { return true }, topic, argCount, answer)
+func (s *Server) serve(mesh *peer.Mesh, topic peer.Topic, argCount int, answer func(ctx context.Context, args []uint64) ([][]byte, error)) {
+	s.serveTo(mesh, func(peer.ID) bool { return true }, topic, argCount, answer)
 }
 
-func serveTo(mesh *peer.Mesh, welcome func(peer.ID) bool, topic peer.Topic, argCount int, answer func(ctx context.Context, args []uint64) ([][]byte, error)) {
-	var turns sync.Map // of turn, by peer
+func (s *Server) serveTo(mesh *peer.Mesh, welcome func(peer.ID) bool, topic peer.Topic, argCount int, answer func(ctx context.Context, args []uint64) ([][]byte, error)) {
 	mesh.Serve(topic, func(ctx context.Context, from peer.ID, request []byte) ([]byte, error) {
 		if !welcome(from) {
 			return nil, errors.New("that is only for the committee")
@@ -163,8 +167,14 @@ func serveTo(mesh *peer.Mesh, welcome func(peer.ID) bool, topic peer.Topic, argC
 		if _, err := binary.Decode(request, binary.BigEndian, args); err != nil {
 			return nil, errMalformed
 		}
-		t, _ := turns.LoadOrStore(from, make(turn, 1))
-		return t.(turn).take(ctx, func() ([]byte, error) {
+		q, cost := queue{from, topic}, peerCost
+		if isMirror := slices.Contains(mesh.Mirrors(), from); isMirror && topic == TopicNews { // which waits, and does no work
+			cost = func(bytes int, _ time.Duration) time.Duration { return mirrorCost(bytes, 0) }
+		} else if isMirror {
+			q.topic, cost = "", mirrorCost
+		}
+		t, _ := s.turns.LoadOrStore(q, make(turn, 1))
+		return t.(turn).take(ctx, cost, func() ([]byte, error) {
 			reply, err := answer(ctx, args)
 			return Pack(reply), err
 		})
@@ -177,10 +187,20 @@ const (
 	leastReply     = 128 << 10
 )
 
+func peerCost(bytes int, _ time.Duration) time.Duration {
+	return time.Duration(max(bytes, leastReply)) * time.Second / bytesPerSecond
+}
+
+// A queue is the calls that take turns: a peer's on one topic, or all of a mirror's for blocks.
+type queue struct {
+	from  peer.ID
+	topic peer.Topic
+}
+
 // A turn serves one peer's calls one at a time, with a pause after each that pays for its reply.
 type turn chan struct{}
 
-func (t turn) take(ctx context.Context, answer func() ([]byte, error)) ([]byte, error) {
+func (t turn) take(ctx context.Context, cost func(bytes int, took time.Duration) time.Duration, answer func() ([]byte, error)) ([]byte, error) {
 	select {
 	case t <- struct{}{}:
 	case <-ctx.Done():
@@ -188,8 +208,8 @@ func (t turn) take(ctx context.Context, answer func() ([]byte, error)) ([]byte, 
 	}
 	began := time.Now()
 	reply, err := answer()
-	cost := time.Duration(max(len(reply), leastReply)) * time.Second / bytesPerSecond
-	time.AfterFunc(cost-time.Since(began), func() { <-t })
+	took := time.Since(began)
+	time.AfterFunc(cost(len(reply), took)-took, func() { <-t })
 	return reply, err
 }
 

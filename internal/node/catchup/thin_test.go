@@ -55,13 +55,13 @@ func TestLong_TheLargestSpanComesOverAThinLine(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				members := behindAThinLine(t, line.bitsPerSecond)
 				for i, m := range members[1:] {
-					serve(m.mesh, TopicRun, 1, haveNothing)
+					new(Server).serve(m.mesh, TopicRun, 1, haveNothing)
 					if i < line.archives {
 						c.drip(m, blocks)
 					} else if i < 4 {
-						serve(m.mesh, TopicSpan, 1, haveNothing)
+						new(Server).serve(m.mesh, TopicSpan, 1, haveNothing)
 					} else {
-						serve(m.mesh, TopicSpan, 1, keepSilent)
+						new(Server).serve(m.mesh, TopicSpan, 1, keepSilent)
 					}
 				}
 				peers, fetched := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") }), 0
@@ -81,7 +81,7 @@ func TestSilentPeersDoNotLengthenAFetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		members := behindAThinLine(t, 1e6)
 		for _, m := range members[1:] {
-			serve(m.mesh, TopicSpan, 1, keepSilent)
+			new(Server).serve(m.mesh, TopicSpan, 1, keepSilent)
 		}
 		peers := NewPeers(members[0].mesh, func(peer.ID) {})
 		for range 3 {

@@ -2,6 +2,7 @@ package health
 
 import (
 	"encoding/json"
+	"math"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -59,9 +60,9 @@ func (m *Monitor) addGauges() {
 		m.Replica.Look(func(l *ledger.Ledger) { limit, free = l.Reserve() })
 		return limit, free
 	}
-	gauge("ready", "1 if the node answers clients and votes, and certificates are coming.", func() float64 { return oneIf(m.Health().State == api.Ready) })
+	gauge("ready", "1 if the node answers clients and votes, and its trial commands are confirmed.", func() float64 { return oneIf(m.Health().State == api.Ready) })
 	gauge("voting", "1 if the node votes in consensus.", func() float64 { return oneIf(m.Health().Voting) })
-	gauge("quorum_lost", "1 if the node reaches no quorum, or certificates have stopped.", func() float64 {
+	gauge("quorum_lost", "1 if the node reaches no quorum, or nothing is confirmed in time.", func() float64 {
 		state := m.Health().State
 		return oneIf(state == api.NoQuorum || state == api.Recovering || state == api.RolledBack)
 	})
@@ -83,8 +84,16 @@ func (m *Monitor) addGauges() {
 	gauge("disk_free_bytes", "The room left on that disk.", func() float64 { _, free := disk.Space(m.Home.DataDir()); return free })
 	gauge("backlog", "Commands admitted here and not yet confirmed.", func() float64 { return float64(m.Health().Waiting) })
 	gauge("load", "How full the node is. Above 1, new callers wait to be let in.", m.Load.Fullness)
+	gauge("seated", "Devices that wait at the node to be told when to read.", func() float64 { return float64(m.Pipeline.Gate.Lobby.Seated()) })
 	gauge("reserve_limit", "The reserve's limit, in minor units.", func() float64 { limit, _ := reserve(); return float64(limit) })
 	gauge("reserve_free", "What the reserve can still advance, in minor units.", func() float64 { _, free := reserve(); return float64(free) })
+	gauge("web_certificate_overdue", "1 if the certificate for browsers is missing, or should have been renewed.", func() float64 { return oneIf(m.Web != nil && m.Web.Health().Overdue) })
+	gauge("web_certificate_expiry_seconds", "When that certificate expires, since 1970, or infinity if the node needs none.", func() float64 {
+		if m.Web == nil {
+			return math.Inf(1)
+		}
+		return float64(m.Web.Health().Expires / 1000)
+	})
 }
 
 // peerGauges has a series for each other node of the present committee.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,10 +17,12 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/node/mirror"
 	"ferrowmere.coop/tallyline/internal/node/pipeline"
 	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/node/webcert"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
@@ -42,14 +45,17 @@ type Monitor struct {
 	Members  *membership.Membership
 	Pipeline *pipeline.Pipeline
 	Recovery *recovery.Recovery
+	Mirrors  *mirror.Watcher
 	Load     *throttle.Load
 	Metrics  *metrics.Metrics
 	Lies     *metrics.Lies
+	Web      *webcert.Keeper
 	Log      *slog.Logger
 	Waiting  *rate.Sometimes // keeps a long wait from filling the log
 	Started  time.Time
 	Build    string
 
+	trials   trials
 	stalled  atomic.Bool // no certificate has come for too long
 	uncalled atomic.Bool // it has voted for too long without its peers' links, which a start or a handover makes anew
 }
@@ -64,7 +70,7 @@ func (m *Monitor) Health() api.Health {
 	roster := m.Members.Roster()
 	applied, _ := m.Replica.Progress()
 	health := api.Health{
-		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules,
+		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules, WebCertificate: m.Web.Health(),
 		Applied: applied, Certified: m.Replica.Certified(),
 		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(), Indexing: m.Replica.Store.Reindexing(),
 	}
@@ -82,22 +88,35 @@ func (m *Monitor) Health() api.Health {
 		health.Waiting, health.Peers, health.Voting = session.Backlog(), status.Peers, status.Voting
 		health.Silent = m.Members.PeersWho(func(id peer.ID) bool { return slices.Contains(status.Silent, id) })
 		health.ClockSkew = protocol.PeriodOf(status.Skew)
-		if session.HasVoted() && session.QuorumInReach() == nil {
-			if m.isCalledByQuorum() {
-				health.State = api.Ready
-			} else if m.uncalled.Load() {
-				health.State = api.NoQuorum
-			}
+	}
+	if m.workingSession() != nil {
+		confirming, failing := m.trials.verdict(time.Now())
+		if health.Unconfirmed = failing; confirming && m.isCalledByQuorum() {
+			health.State = api.Ready
+		} else if failing || m.uncalled.Load() {
+			health.State = api.NoQuorum
 		}
 	}
-	if m.Recovery.Underway() {
-		health.State = api.Recovering
-	} else if m.Recovery.RolledBack() != nil {
+	if health.Frozen = m.Recovery.Report(); health.Frozen != nil {
+		health.Frozen.Mirrors = m.Mirrors.Heights()
+	}
+	if m.Recovery.RolledBack() != nil {
 		health.State = api.RolledBack
+	} else if health.Frozen != nil {
+		health.State = api.Recovering
 	} else if m.lacksQuorum(len(health.Unreachable)) {
 		health.State = api.NoQuorum
 	}
 	return health
+}
+
+// workingSession returns the node's session if it answers clients, votes and reaches a quorum, or else nil.
+func (m *Monitor) workingSession() *pipeline.Session {
+	session, err := m.Pipeline.Reading()
+	if err != nil || !session.HasVoted() || session.QuorumInReach() != nil {
+		return nil
+	}
+	return session
 }
 
 // isCalledByQuorum reports whether enough peers can send this node their signatures. Without them it can vote, but not answer.
@@ -113,8 +132,11 @@ func (m *Monitor) lacksQuorum(unreachable int) bool {
 	return m.stalled.Load() || len(committee.Nodes)-unreachable < committee.Quorum() && time.Since(m.Started) > linkPatience
 }
 
-// Run notices when certificates stop coming, and logs what changes in the node's health. It sends nothing.
+// Run sends the trials, notices when certificates stop coming, and logs what changes in the node's health.
 func (m *Monitor) Run(ctx context.Context) error {
+	var trying sync.WaitGroup
+	defer trying.Wait()
+	trying.Go(func() { m.sendTrials(ctx) })
 	log := newHealthLog(m.Log)
 	var certified uint64
 	var progressed time.Time // zero until the node first takes part, since it may have an archive to replay

@@ -31,7 +31,7 @@ func (l *healthLog) note(health api.Health, now time.Time) {
 	switch without := !l.noQuorumSince.IsZero(); {
 	case !without && health.State == api.NoQuorum && l.quorum.AllowN(now, 1):
 		l.noQuorumSince = now
-		l.log.Error("lost the quorum: this node can confirm nothing", "height", health.Certified, "unreachable", health.Unreachable)
+		l.log.Error("lost the quorum: this node can confirm nothing", "height", health.Certified, "unreachable", health.Unreachable, "unconfirmed", health.Unconfirmed)
 	case without && health.State == api.Ready && l.quorum.AllowN(now, 1):
 		l.log.Info("regained the quorum", "height", health.Certified, "after", now.Sub(l.noQuorumSince).Round(time.Second).String())
 		l.noQuorumSince = time.Time{}

@@ -6,14 +6,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// CopyTo gives another folder this node's key, configuration, card, charter and used orders. The folder must be
+// CopyTo gives another folder this node's key, configuration, card and charter. The folder must be
 // new, or an earlier copy that has never been run. Nothing is written unless all of it can be read.
 func (h *Home) CopyTo(dir string) (*Home, error) {
 	target := &Home{Dir: dir, Config: h.Config, Key: h.Key}
@@ -29,28 +28,13 @@ func (h *Home) CopyTo(dir string) (*Home, error) {
 	if !hasCard && !errors.Is(err, fs.ErrNotExist) { // A node runs without one.
 		return nil, fmt.Errorf("%w; mend that file, or remove it", err)
 	}
-	used, err := disk.OS.List(h.UsedOrdersDir())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	if err := target.placeKey(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(target.placeCharter(charter), target.SaveConfig(), target.addUsedOrders(used)); err != nil || !hasCard {
+	if err := errors.Join(target.placeCharter(charter), target.SaveConfig()); err != nil || !hasCard {
 		return target, err
 	}
 	return target, WriteJSON(target.CardFile(), card)
-}
-
-// addUsedOrders only adds, so that a backup keeps what its node has lost.
-func (h *Home) addUsedOrders(names []string) (err error) {
-	for _, name := range names {
-		if filepath.Ext(name) == "" { // and so is not still being written
-			err = errors.Join(err, disk.MakeFolder(disk.OS, h.UsedOrdersDir()),
-				disk.Replace(disk.OS, filepath.Join(h.UsedOrdersDir(), name), func(io.Writer) error { return nil }))
-		}
-	}
-	return err
 }
 
 // CopyPublicTo gives another folder only the charter. The folder must not have a node's key.
@@ -76,10 +60,14 @@ func (h *Home) charterFor(target *Home) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", h.CharterFile(), err)
 	}
-	if theirs, err := target.Roster(); err == nil && theirs.Ledger != ours.Ledger {
-		return nil, protocol.Errorf("file_exists", "%s has another ledger's charter; choose a new folder", target.Dir)
+	return text, target.checkLedger(ours.Ledger)
+}
+
+func (h *Home) checkLedger(ledger protocol.Hash) error {
+	if own, err := h.Roster(); err == nil && own.Ledger != ledger {
+		return protocol.Errorf("file_exists", "%s has another ledger's charter; choose a new folder", h.Dir)
 	}
-	return text, nil
+	return nil
 }
 
 func (h *Home) placeCharter(text []byte) error {

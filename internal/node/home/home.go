@@ -6,7 +6,6 @@
 //	card.json     its name, public keys and addresses
 //	charter.json  the ledger's founding charter
 //	peers.json    the committee that it last took part in
-//	used-orders/  the orders to recover that it has been through
 //	data/         everything else
 package home
 
@@ -46,6 +45,9 @@ type Config struct {
 	// It is empty since the charter and peers.json usually name enough nodes, and a seed goes stale. Its gain was
 	// not measured (journal/bugs/126-wiped-node-knows-nobody.md, journal/bugs/109-status-says-two-to-spare.md).
 	Seeds map[protocol.PublicKey]string `json:"seeds,omitempty"`
+	// Mirrors may fetch the archive, by key and address. With one, losing every node's disk costs about a second of blocks
+	// (journal/mirrors.md). It is empty since a mirror sees every payment. Name each one that the stewards have approved.
+	Mirrors map[protocol.PublicKey]string `json:"mirrors,omitempty"`
 }
 
 // Listen is where a node listens, each as host:port.
@@ -136,10 +138,6 @@ func (h *Home) CardFile() string { return filepath.Join(h.Dir, "card.json") }
 // PeersFile names the committee that the node last took part in. It is not kept with
 // the data, since a node that is wiped needs somebody to ask for the handovers.
 func (h *Home) PeersFile() string { return filepath.Join(h.Dir, "peers.json") }
-
-// UsedOrdersDir names the orders to recover that the node has been through. It is not kept with the data, since
-// it is once the data is lost that such an order must not count again.
-func (h *Home) UsedOrdersDir() string { return filepath.Join(h.Dir, "used-orders") }
 
 // ACMEDir holds the web certificates that an authority has issued. It rations
 // them, so they are not kept with the data, which may be wiped.

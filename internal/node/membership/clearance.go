@@ -57,7 +57,9 @@ func NewClearer(p *Prober, roster *protocol.Roster, verifier protocol.Verifier) 
 
 // WithClearances returns an admitted command as it must go to consensus, or why it may not.
 func (c *Clearer) WithClearances(ctx context.Context, command *protocol.Verified) (*protocol.Verified, error) {
-	if !command.Order.Ends(c.roster.Committee()) {
+	if command.Order != nil && command.Order.Action.Kind == protocol.Recover {
+		return nil, protocol.Errorf(protocol.NotAllowed, "only a frozen node takes an order to recover")
+	} else if !command.Order.Ends(c.roster.Committee()) {
 		return command, nil
 	}
 	order := *command.Order

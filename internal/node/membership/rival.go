@@ -29,5 +29,5 @@ func (m *Membership) Reconsider(ctx context.Context) (changed bool, err error) {
 	}
 	m.following <- struct{}{}
 	defer func() { <-m.following }()
-	return true, saveHandovers(m.home, rival)
+	return true, SaveHandovers(m.home, rival)
 }

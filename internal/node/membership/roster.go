@@ -105,7 +105,8 @@ func FollowSaved(roster *protocol.Roster, folder *home.Home) (*protocol.Roster, 
 	return catchup.Follow(roster, handovers)
 }
 
-func saveHandovers(folder *home.Home, roster *protocol.Roster) error {
+// SaveHandovers durably replaces those in a folder.
+func SaveHandovers(folder *home.Home, roster *protocol.Roster) error {
 	return handoversFormat.WriteFile(disk.OS, folder.HandoversFile(), catchup.Pack(encodeHandovers(roster, 0)))
 }
 
@@ -127,7 +128,7 @@ func CopyHandovers(source, target *home.Home, epoch uint32) error {
 	} else if theirs.Epoch() == shared {
 		return nil
 	}
-	return saveHandovers(target, theirs)
+	return SaveHandovers(target, theirs)
 }
 
 // Follow takes in handovers, durably, and links the node to its new peers.
@@ -139,7 +140,7 @@ func (m *Membership) Follow(handovers ...protocol.Confirmation) error {
 	if err != nil || roster.Epoch() == known.Epoch() {
 		return err
 	}
-	if err := saveHandovers(m.home, roster); err != nil {
+	if err := SaveHandovers(m.home, roster); err != nil {
 		return err
 	}
 	m.roster.Store(roster)

@@ -74,7 +74,7 @@ func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifie
 		s.idleGrace = ledger.IdleGrace
 	}
 	p.Replica.Look(s.notePause)
-	engine := p.EngineConfig(roster)
+	engine := p.engineConfig(roster)
 	engine.Pause = func() time.Duration { return time.Duration(s.pause.Load()) }
 	s.engine = consensus.New(engine)
 	s.admitter = &admission.Admitter{
@@ -86,8 +86,8 @@ func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifie
 	return s
 }
 
-// EngineConfig configures consensus for a roster's newest committee.
-func (p *Pipeline) EngineConfig(roster *protocol.Roster) consensus.Config {
+// engineConfig configures consensus for a roster's newest committee.
+func (p *Pipeline) engineConfig(roster *protocol.Roster) consensus.Config {
 	return consensus.Config{
 		Dir: p.Home.EngineDir(), Key: p.Home.Key, Chain: membership.ChainOf(roster), Mesh: p.Mesh, Log: p.Log, Parts: p.EngineParts,
 		Heartbeat:     Heartbeat(roster.Committee()),
@@ -118,16 +118,23 @@ func (p *Pipeline) Serving() (*Session, error) {
 	if err := p.Recovery.RolledBack(); err != nil {
 		return nil, err
 	}
+	if p.Recovery.Frozen() {
+		return nil, admission.ErrRecovering
+	}
 	if s := p.session.Load(); s != nil && s.hasCaughtUp() {
 		return s, nil
 	}
 	if p.Members.Retired() {
 		return nil, admission.ErrRetired
 	}
-	if p.Recovery.Underway() {
-		return nil, admission.ErrRecovering
-	}
 	return nil, admission.ErrCatchingUp
+}
+
+// Hurry has an idle committee make a block now.
+func (p *Pipeline) Hurry() {
+	if s := p.session.Load(); s != nil {
+		s.engine.Hurry()
+	}
 }
 
 // Gap is how far apart new callers are let in.

@@ -98,8 +98,8 @@ func (s *Session) run(ctx context.Context) error {
 	group.Go(func() error { return s.voter.Run(ctx, toSign, s.confirmed) })
 	group.Go(func() error { return s.listen(ctx) })
 	group.Go(func() error { return s.watch(ctx) })
+	group.Go(func() error { return s.callForNewBlocks(ctx) })
 	group.Go(func() error { return s.markIntact(ctx) })
-	group.Go(func() error { return s.noteVoting(ctx) })
 	return group.Wait()
 }
 
@@ -174,7 +174,7 @@ func (s *Session) watch(ctx context.Context) error {
 	var seen uint64
 	since, wasJoined := time.Now(), false
 	for range throttle.Every(ctx, watchEvery) {
-		if s.recovery.RolledBack() != nil {
+		if s.recovery.Frozen() {
 			return errSessionOver
 		}
 		s.sequenceEvidence()
@@ -224,16 +224,6 @@ func (s *Session) markIntact(ctx context.Context) error {
 		}
 		if s.replica.Store.Intact() || s.replica.Store.Height() >= horizon {
 			return s.replica.Store.MarkIntact()
-		}
-	}
-	return ctx.Err()
-}
-
-// noteVoting tells the recovery once the engine has voted in this epoch.
-func (s *Session) noteVoting(ctx context.Context) error {
-	for range throttle.Every(ctx, 100*time.Millisecond) {
-		if s.engine.Status().Voting {
-			return s.recovery.NoteVoting(s.roster)
 		}
 	}
 	return ctx.Err()

@@ -222,10 +222,7 @@ func (c *gathering) judge(r cosignature, message protocol.AnswerMessage) bool {
 }
 
 // gatherVotes signs an answer, and has f peers sign it. It asks another for each that is slow or differs.
-//
-// It calls doubted once an honest peer has refused. A member can make them all do so, and the wait that follows, for
-// peers that may be down, then says nothing of how full this node is.
-func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee, reader ledger.Holder, q *protocol.Query, found finding, doubted func()) ([]protocol.Vote, error) {
+func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee, reader ledger.Holder, q *protocol.Query, found finding) ([]protocol.Vote, error) {
 	self := s.Home.PublicKey()
 	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(self), Signature: found.message.Sign(s.Home.Key)}}
 	if q.Alone {
@@ -250,8 +247,8 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 				votes = append(votes, protocol.Vote{Node: committee.Index(protocol.PublicKey(r.from)), Signature: protocol.Signature(r.signature)})
 			} else if refused++; refused > len(expected)-f { // Too few are left. An honest peer may refuse only because it is catching up.
 				return nil, errUnsigned
-			} else if c.ask(1); refused == f+1 {
-				doubted()
+			} else {
+				c.ask(1)
 			}
 		case <-c.overdue:
 			c.ask(f + 1 - len(votes))

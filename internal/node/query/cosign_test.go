@@ -103,7 +103,7 @@ func TestThreeRefusalsDoNotEndAReadThatThreePeersWouldSign(t *testing.T) {
 	}
 	failed := 0
 	for range 40 {
-		if _, err := s.gatherVotes(t.Context(), committee, ledger.Holder{}, new(protocol.Query), finding{message: message}, func() {}); err != nil {
+		if _, err := s.gatherVotes(t.Context(), committee, ledger.Holder{}, new(protocol.Query), finding{message: message}); err != nil {
 			failed++
 		}
 	}

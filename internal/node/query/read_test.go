@@ -41,7 +41,7 @@ func TestOnlySoManyAnswersAreKeptWhileTheyWaitForSignatures(t *testing.T) {
 		found := &finding{body: make([]byte, protocol.MaxAnswerBytes)}
 		bodies = append(bodies, weak.Make(&found.body[0]))
 		group.Go(func() {
-			s.awaitVotes(ctx, fixture.Committee(0, 4), ledger.Holder{}, new(protocol.Query), found, func() {})
+			s.awaitVotes(ctx, fixture.Committee(0, 4), ledger.Holder{}, new(protocol.Query), found)
 			runtime.KeepAlive(found)
 		})
 	}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
@@ -21,7 +20,7 @@ import (
 // a block at or below its own height, that height has been decided twice. Every certificate has an honest signer, so f
 // Byzantine nodes cannot forge either proof. A node that only lags behind has nothing to contradict.
 //
-// A node that has seen the proof passes it on, and takes no more part until the stewards accept the loss.
+// A node that has seen the proof passes it on, and is frozen until the stewards accept the loss.
 
 // topicRollback carries a certificate that has stopped its sender.
 const topicRollback peer.Topic = "rollback"
@@ -39,14 +38,6 @@ func (r *Recovery) RolledBack() error {
 	}
 	return protocol.Errorf(protocol.RolledBack, "the committee has stopped: it confirmed a block %d at %s that its history no longer has, "+
 		"so its disks were put back to an earlier state; payments wait until the stewards have ordered a recovery", proof.Outcome.Height, proof.Outcome.Time.Std().Format(time.DateTime+" MST"))
-}
-
-// StayStopped waits, if the node has stopped, until the loss is accepted.
-func (r *Recovery) StayStopped(ctx context.Context) (err error) {
-	for err == nil && r.RolledBack() != nil {
-		_, err = r.host.Hear(ctx, r.host.Roster(), func(catchup.News) bool { return r.RolledBack() == nil })
-	}
-	return err
 }
 
 // AwaitVerdict judges a certificate once the node has got far enough, or gives ErrUnjudged when ctx ends.

@@ -16,12 +16,12 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func TestAFullBlockOfAnOfferComesOverAThinLine(t *testing.T) {
+func TestAFullBlockOfATailComesOverAThinLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute) // for what is still on its way
 		network := &slownet.Network{OneWay: func(_, _ string) time.Duration { return 20 * time.Millisecond }}
 		host := network.Host("near:1")
-		host.Thin(400e3) // a sixth of 2.4 Mbit/s, since every peer's offer is fetched at once
+		host.Thin(400e3) // a sixth of 2.4 Mbit/s, since every peer's tail is fetched at once
 		near := fixture.Must(peer.Listen(peer.Config{Key: fixture.NodeKey(0, 0), Listen: "near:1", Network: host}))
 		defer near.Close()
 		far := fixture.Must(peer.Listen(peer.Config{Key: fixture.NodeKey(0, 1), Listen: "far:1", Network: network.Host("far:1")}))
@@ -30,23 +30,20 @@ func TestAFullBlockOfAnOfferComesOverAThinLine(t *testing.T) {
 		far.SetPeers(map[peer.ID]string{near.Self(): "near:1"})
 		block := make([]byte, protocol.MaxBlockBytes)
 		var silent atomic.Bool
-		far.Serve(topicOffer, func(ctx context.Context, _ peer.ID, _ []byte) ([]byte, error) {
+		far.Serve(catchup.TopicBlock, func(ctx context.Context, _ peer.ID, _ []byte) ([]byte, error) {
 			if silent.Load() {
 				<-ctx.Done()
 			}
-			return block, nil
+			return catchup.Pack([][]byte{block}), nil
 		})
-		far.Serve(catchup.TopicBlock, func(context.Context, peer.ID, []byte) ([]byte, error) { return catchup.Pack([][]byte{block}), nil })
 
-		r := &run{attempt: attempt{Peers: catchup.NewPeers(near, func(peer.ID) {})}, mesh: near}
-		_, err := r.call(t.Context(), far.Self())
-		require.NoError(t, err, "the last block")
-		_, err = r.fetch(t.Context(), far.Self(), 1)
-		require.NoError(t, err, "an earlier one")
+		s := &sitting{Recovery: &Recovery{host: Host{Peers: catchup.NewPeers(near, func(peer.ID) {})}}}
+		_, err := s.blockOf(t.Context(), far.Self(), 1)
+		require.NoError(t, err)
 
 		silent.Store(true)
 		began := time.Now()
-		_, err = r.call(t.Context(), far.Self())
+		_, err = s.blockOf(t.Context(), far.Self(), 1)
 		require.Error(t, err)
 		require.Equal(t, callTimeout, time.Since(began), "the wait for a silent peer")
 	})

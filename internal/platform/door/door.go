@@ -7,6 +7,7 @@
 package door
 
 import (
+	"container/list"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -64,6 +65,7 @@ var networkSizes = [...]struct{ bits4, bits6, shares int }{{32, 64, 1}, {24, 48,
 type Door struct {
 	limit, share int           // connections: in all, and for one address
 	grace        time.Duration // what a new connection has before it must have sent anything
+	files        int           // the descriptors that places and seats have between them
 	// memory is the budget of all the places. One that holds more than bodyBytes of bodies has borrowed it.
 	memory, bodyBytes int
 	// shortStay says that no caller keeps a place for long, so that a stalled one need not make way for a crowd.
@@ -74,6 +76,9 @@ type Door struct {
 
 	mu       sync.Mutex
 	conns    []*Conn
+	seats    list.List // of *Conn: see seat.go
+	risen    int       // how many of conns have had a seat
+	ports    []net.Listener
 	networks map[netip.Prefix]*network
 	held     int    // of memory
 	entered  uint64 // callers so far
@@ -88,7 +93,7 @@ type network struct {
 // ForDevices returns the door of a node's API.
 func ForDevices() *Door {
 	d := newDoor(maxConnections, sourceShare, ownBodyBytes, connectionGrace)
-	d.memory = maxMemory
+	d.memory, d.files = maxMemory, maxFiles()-spareFiles
 	return d
 }
 
@@ -110,7 +115,21 @@ func newDoor(limit, share, bodyBytes int, grace time.Duration) *Door {
 func (d *Door) Listen(port net.Listener) net.Listener {
 	LimitQueue(port)
 	limitUnread(port, queuedUnread)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ports = append(d.ports, port)
 	return listener{port, d}
+}
+
+// Queued returns how many callers wait in the kernel's queues, where the system tells.
+func (d *Door) Queued() (callers int) {
+	d.mu.Lock()
+	ports := d.ports
+	d.mu.Unlock()
+	for _, port := range ports {
+		callers += queued(port)
+	}
+	return callers
 }
 
 type listener struct {
@@ -172,25 +191,34 @@ func networksOf(address netip.Addr) (networks [len(networkSizes)]netip.Prefix) {
 
 // enter counts a caller in, and returns the connection to close: nil, another one, or the caller itself.
 func (d *Door) enter(raw net.Conn) (c, closing *Conn) {
-	address, now := AddressOf(raw), time.Now()
+	now := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.entered++
-	c = &Conn{Conn: raw, door: d, index: len(d.conns), number: d.entered, earned: handshakeBytes, paidUntil: now.Add(d.grace)}
+	c = &Conn{Conn: raw, door: d, number: d.entered, earned: handshakeBytes, paidUntil: now.Add(d.grace)}
 	c.mayRead.Store(math.MaxInt64)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	for i, prefix := range networksOf(address) {
+	return c, d.occupy(c, now)
+}
+
+// occupy gives a connection a place, and returns the one that it has removed to make room, if any. That may be the same one.
+func (d *Door) occupy(c *Conn, now time.Time) (closing *Conn) {
+	c.index, d.held = len(d.conns), d.held+c.memory()
+	for i, prefix := range networksOf(AddressOf(c.Conn)) {
 		if d.networks[prefix] == nil {
 			d.networks[prefix] = &network{prefix: prefix, share: networkSizes[i].shares * d.share}
 		}
 		c.networks[i] = d.networks[prefix]
 		c.networks[i].open++
 	}
-	if d.conns = append(d.conns, c); len(d.conns) > d.limit {
-		closing = d.makesWayFor(c, now)
+	d.conns = append(d.conns, c)
+	if full := len(d.conns) > d.limit; full || d.seats.Len() > 0 && len(d.conns)+d.seats.Len() > d.files {
+		if closing = d.makesWayFor(c, now); !full && (closing == c || closing.inUse(now)) {
+			closing = d.seats.Back().Value.(*Conn)
+		}
 		d.remove(closing)
 	}
-	return c, closing
+	return closing
 }
 
 func (d *Door) makesWayFor(newcomer *Conn, now time.Time) *Conn {
@@ -212,8 +240,18 @@ func (d *Door) remove(c *Conn) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	c.cancel()
-	d.held -= c.memory()
+	if c.cancel(); c.seat != nil {
+		d.seats.Remove(c.seat)
+	} else {
+		d.vacate(c)
+	}
+}
+
+// vacate frees a connection's place.
+func (d *Door) vacate(c *Conn) {
+	if d.held -= c.memory(); c.risen {
+		d.risen--
+	}
 	last := len(d.conns) - 1
 	d.conns[c.index] = d.conns[last]
 	d.conns[c.index].index = c.index
@@ -229,7 +267,9 @@ func (d *Door) remove(c *Conn) {
 type Conn struct {
 	net.Conn
 	door      *Door
-	index     int // in door.conns
+	index     int           // in door.conns
+	seat      *list.Element // in door.seats, while it has no place
+	risen     bool          // it came to its place from a seat
 	networks  [len(networkSizes)]*network
 	number    uint64 // in the order of arrival
 	held      int    // bytes of bodies
@@ -239,7 +279,8 @@ type Conn struct {
 	paidUntil time.Time
 	// Requests that have reached the node, and those that it has answered.
 	arrived, answered int
-	unproved          int // requests since the last that proved a key
+	excusedUntil      time.Time // if set, the first request is no excuse after that
+	unproved          int       // requests since the last that proved a key
 
 	needsTurn atomic.Bool
 	mayRead   atomic.Int64 // bytes, until a parser has made something of them
@@ -250,9 +291,13 @@ type Conn struct {
 
 // stalled reports whether the caller has stopped making progress. It is not stalled while the node works on its first
 // request. Later requests give no such excuse, since a caller could always keep one under way.
-func (c *Conn) stalled(now time.Time) bool { return !c.awaitsFirstAnswer() && !c.paidUntil.After(now) }
+func (c *Conn) stalled(now time.Time) bool {
+	return !c.awaitsFirstAnswer(now) && !c.paidUntil.After(now)
+}
 
-func (c *Conn) awaitsFirstAnswer() bool { return c.arrived > 0 && c.answered == 0 }
+func (c *Conn) awaitsFirstAnswer(now time.Time) bool {
+	return c.arrived > 0 && c.answered == 0 && (c.excusedUntil.IsZero() || now.Before(c.excusedUntil))
+}
 
 // crowding is how many times its share the fullest of the caller's networks has.
 func (c *Conn) crowding() (most float64) {
@@ -280,8 +325,8 @@ func (c *Conn) goesBefore(other *Conn, now time.Time) bool {
 	if mine, theirs := max(1, c.crowding()), max(1, other.crowding()); !stalled && mine != theirs {
 		return mine > theirs
 	}
-	if c.awaitsFirstAnswer() != other.awaitsFirstAnswer() {
-		return other.awaitsFirstAnswer()
+	if c.awaitsFirstAnswer(now) != other.awaitsFirstAnswer(now) {
+		return other.awaitsFirstAnswer(now)
 	}
 	return c.paidUntil.Before(other.paidUntil)
 }
@@ -361,6 +406,10 @@ func (c *Conn) Serving() (done func()) {
 		c.update(func(time.Time) { c.answered++ })
 	}
 }
+
+// CanWait says that the request under way is not urgent. However long the node takes over it, it then keeps a newcomer
+// out only briefly.
+func (c *Conn) CanWait() { c.update(func(now time.Time) { c.excusedUntil = now.Add(c.door.grace) }) }
 
 // Idle is called between requests. It cancels the time that the connection has in hand. If the connection's requests
 // prove no key, Idle also waits for its next turn.

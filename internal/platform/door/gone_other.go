@@ -13,3 +13,8 @@ func LimitUnsent(net.Conn) {}
 func LimitQueue(net.Listener) {}
 
 func limitUnread(any, int) {}
+
+func queued(net.Listener) int { return 0 }
+
+// maxFiles is the least that other systems usually allow.
+func maxFiles() int { return 10_240 }

@@ -22,6 +22,23 @@ func limitUnread(socket any, bytes int) {
 // allows, and a stranger could fill that with more than the machine has room for.
 func LimitQueue(port net.Listener) { control(port, func(fd int) { unix.Listen(fd, maxQueued) }) }
 
+// queued returns the length of a listener's queue.
+func queued(port net.Listener) (callers int) {
+	control(port, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			callers = int(info.Unacked) // which is what that field means for a listener
+		}
+	})
+	return callers
+}
+
+// maxFiles returns how many descriptors the process may have open, or 0 if that is not known.
+func maxFiles() int {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files)
+	return int(min(files.Cur, 1<<20))
+}
+
 func setOption(socket any, level, option, value int) {
 	control(socket, func(fd int) { unix.SetsockoptInt(fd, level, option, value) })
 }

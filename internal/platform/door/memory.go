@@ -50,8 +50,9 @@ func (c *Conn) charge(change func()) {
 	var closing []*Conn
 	d.mu.Lock()
 	if before := c.memory(); c.ctx.Err() == nil {
-		change()
-		d.held += c.memory() - before
+		if change(); c.seat == nil {
+			d.held += c.memory() - before
+		}
 	}
 	for d.held > d.memory {
 		worst := d.makesRoom(time.Now())

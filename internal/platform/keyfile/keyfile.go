@@ -23,6 +23,7 @@ type Kind string
 const (
 	Steward Kind = "STEWARD"
 	Node    Kind = "NODE"
+	Mirror  Kind = "MIRROR"
 )
 
 func (k Kind) blockType() string { return "TALLYLINE " + string(k) + " KEY" }

@@ -64,6 +64,12 @@ func (l *Load) Fullness() float64 {
 	return fullness
 }
 
+// Backlog is what Fullness would be if so many more requests were under way.
+func (l *Load) Backlog(more int) float64 {
+	fullness, room := l.measure()
+	return fullness + float64(more)/room
+}
+
 // Gap is how far apart to let new callers in. A full node lets in
 // as many as it finishes, and a half-full one eight times as many. The pace changes smoothly because a caller adds to
 // the load only a round trip after it is let in, and an open door would admit a whole crowd meanwhile.

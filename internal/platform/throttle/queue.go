@@ -23,7 +23,7 @@ const slice = time.Millisecond
 // A Queue lets a few goroutines work at a time. Those of one priority take turns by group, and groups share
 // the time evenly. So neither thousands of requests nor slow ones hold up another group much.
 type Queue struct {
-	width int
+	width func() int
 
 	mu      sync.Mutex
 	working [Ordinary + 1]int
@@ -42,7 +42,10 @@ type group struct {
 }
 
 // NewQueue makes a queue in which width goroutines of one priority may work at once.
-func NewQueue(width int) *Queue { return &Queue{width: width} }
+func NewQueue(width int) *Queue { return NewElasticQueue(func() int { return width }) }
+
+// NewElasticQueue makes a queue whose width, which must be at least 1, is asked whenever a caller comes or goes.
+func NewElasticQueue(width func() int) *Queue { return &Queue{width: width} }
 
 // Do runs work in its turn, unless ctx has ended by then. groups are the caller's, each a part of the next.
 func (q *Queue) Do(ctx context.Context, priority Priority, groups []any, work func()) error {
@@ -91,8 +94,9 @@ func (q *Queue) leave(priority Priority, caller *group, began time.Time) {
 }
 
 func (q *Queue) giveTurns() {
+	width := q.width()
 	for p := range q.waiting {
-		for all := &q.waiting[p]; all.members.Len() > 0 && q.working[p] < q.width && q.working[Urgent]+q.working[Ordinary] <= q.width; q.working[p]++ {
+		for all := &q.waiting[p]; all.members.Len() > 0 && q.working[p] < width && q.working[Urgent]+q.working[Ordinary] <= width; q.working[p]++ {
 			caller := all.next()
 			caller.remove()
 			close(caller.turn)

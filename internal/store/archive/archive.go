@@ -46,6 +46,7 @@ type Archive struct {
 	queue    sync.Mutex // never held across I/O, so Append does not wait for an fsync
 	appended uint64
 	unsynced []byte
+	syncing  []byte // what Sync has last taken from unsynced
 	err      error
 
 	writing  sync.Mutex
@@ -143,7 +144,7 @@ func (a *Archive) Sync() (uint64, error) {
 	err := a.write(func() error {
 		a.queue.Lock()
 		records, height := a.unsynced, a.appended
-		a.unsynced = nil
+		a.syncing, a.unsynced = records, nil
 		a.queue.Unlock()
 		if len(records) == 0 {
 			return nil

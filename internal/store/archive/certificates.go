@@ -33,6 +33,15 @@ func (a *Archive) AddCertificates(certificates ...Record) error {
 	return nil
 }
 
+// ReplaceCertificate durably keeps a certificate, and in the same step drops a lower one that it makes needless, if
+// that is of the same volume.
+func (a *Archive) ReplaceCertificate(needless uint64, c Record) error {
+	if needless >= c.Height || c.Height > a.Height() {
+		return a.AddCertificates(c)
+	}
+	return a.rewriteCertificates(a.VolumeStart(c.Height), []Record{c}, needless)
+}
+
 func byHeight(a, b Record) int { return cmp.Compare(a.Height, b.Height) }
 
 // dropLaterCertificates drops those of blocks that the archive has lost, given its newest volume.
@@ -49,8 +58,8 @@ func (a *Archive) dropLaterCertificates(newest uint64) error {
 	return err
 }
 
-// rewriteCertificates adds to a volume's certificates, and drops those that are damaged or have no block.
-func (a *Archive) rewriteCertificates(first uint64, more []Record) error {
+// rewriteCertificates adds to a volume's certificates, and drops those that are damaged, needless or have no block.
+func (a *Archive) rewriteCertificates(first uint64, more []Record, needless ...uint64) error {
 	a.certifying.Lock()
 	defer a.certifying.Unlock()
 	all, whole, err := a.readCertificates(first)
@@ -71,7 +80,9 @@ func (a *Archive) rewriteCertificates(first uint64, more []Record) error {
 	}
 	contents := certificatesFormat.Header()
 	for _, c := range all {
-		contents = c.appendTo(contents)
+		if !slices.Contains(needless, c.Height) {
+			contents = c.appendTo(contents)
+		}
 	}
 	return disk.Replace(a.volumes.FS, a.certificates.Path(first), writeAll(contents))
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,11 +28,40 @@ func (a *Archive) CheckSource(source *Reader) error {
 	return nil
 }
 
-// CopyFrom adds the later blocks and certificates of an archive that has passed CheckSource. Every byte is
-// checked on the way, so damage is never copied; and nothing that this one has is changed.
+// CopyFrom takes whatever this archive lacks, or has in a damaged state, from one that has passed CheckSource. Every byte is
+// checked on the way, so damage is never copied; and nothing that is whole here is changed.
 // If it stops at a damaged block, those before it still get their certificates, without which a node could not serve them.
 func (a *Archive) CopyFrom(ctx context.Context, source *Reader) error {
-	return errors.Join(a.copyBlocks(ctx, source), a.copyCertificates(source), source.lost())
+	return errors.Join(a.mendAll(ctx, source), a.copyBlocks(ctx, source), a.copyCertificates(source), source.lost())
+}
+
+// mendAll reads every volume, since nothing else reads a backup until it is needed.
+func (a *Archive) mendAll(ctx context.Context, source *Reader) (failed error) {
+	for height := uint64(1); height <= a.Height() && ctx.Err() == nil; {
+		next, err := a.Check(height)
+		if damage, ok := errors.AsType[*DamageError](err); ok {
+			a.log.Warn("mending the copy; if this happens again, replace its disk", "file", damage.Path, "height", damage.Height)
+			if err = a.Mend(ctx, damage.Height, source.fetch); err != nil {
+				err = fmt.Errorf("%w, so the copy cannot be restored beyond it: %w", damage, err)
+			}
+		}
+		height, failed = next, cmp.Or(failed, err)
+	}
+	return cmp.Or(failed, ctx.Err())
+}
+
+// fetch is a Fetch from this archive.
+func (r *Reader) fetch(ctx context.Context, height uint64) (blocks [][]byte, err error) {
+	size := 0
+	for block, err := range r.Blocks(height) {
+		if err != nil && len(blocks) == 0 {
+			return nil, err
+		} else if err != nil || size >= maxUnsynced {
+			break
+		}
+		blocks, size = append(blocks, block.Data), size+len(block.Data)
+	}
+	return blocks, ctx.Err()
 }
 
 func (a *Archive) copyBlocks(ctx context.Context, source *Reader) error {
@@ -48,11 +78,7 @@ func (a *Archive) copyBlocks(ctx context.Context, source *Reader) error {
 
 func (a *Archive) copyCertificates(source *Reader) error {
 	height, err := a.Sync()
-	if err != nil {
-		return err
-	}
-	last, err := a.LastCertificate()
-	for from := last.Height + 1; err == nil && from <= min(height, source.Height()); {
+	for from := uint64(1); err == nil && from <= min(height, source.Height()); {
 		var certificates []Record
 		if certificates, from, err = source.Certificates(from); err == nil {
 			err = a.AddCertificates(slices.DeleteFunc(certificates, func(c Record) bool { return c.Height > height })...)

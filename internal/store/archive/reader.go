@@ -18,7 +18,7 @@ import (
 
 const (
 	positionSpacing      = 64 << 10
-	maxRememberedVolumes = 256
+	maxRememberedVolumes = 4096 // of up to 4 KiB each
 )
 
 // A Reader reads an archive's durable blocks and certificates, and changes nothing.

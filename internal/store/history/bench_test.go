@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -14,12 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 var (
 	benchSpends     = flag.Int("spends", 20_000_000, "how many spends each benchmark indexes")
-	benchGeneration = flag.Int("generation", DefaultGeneration, "list items in a generation; 1 writes the lists with every block")
+	benchGeneration = flag.Int("generation", DefaultGeneration, "items in a generation")
 	benchSeed       = flag.Uint64("seed", 1, "seeds the benchmarks' traffic")
 )
 
@@ -31,11 +33,12 @@ type traffic struct {
 	accounts    int
 	runLength   int
 	vendorShare float64
+	skew        float64
 	tips        map[protocol.DeviceID]uint64
 }
 
 func newTraffic(seed uint64, accounts, runLength int) *traffic {
-	return &traffic{rng: rand.New(rand.NewPCG(seed, 0)), accounts: accounts, runLength: runLength, tips: map[protocol.DeviceID]uint64{}}
+	return &traffic{rng: rand.New(rand.NewPCG(seed, 0)), accounts: accounts, runLength: runLength, skew: 3, tips: map[protocol.DeviceID]uint64{}}
 }
 
 func (t *traffic) block(height uint64, runs int) []protocol.Posting {
@@ -43,11 +46,16 @@ func (t *traffic) block(height uint64, runs int) []protocol.Posting {
 	entries := make([]protocol.Entry, t.runLength)
 	for i := range postings {
 		for j := range entries {
-			to := 1 + protocol.AccountID(float64(t.accounts)*math.Pow(t.rng.Float64(), 3))
+			to := 1 + protocol.AccountID(float64(t.accounts)*math.Pow(t.rng.Float64(), t.skew))
 			if t.rng.Float64() < t.vendorShare {
 				to = vendor
 			}
-			entries[j] = protocol.Entry{To: to, Amount: protocol.Amount(1 + 400*math.Pow(t.rng.Float64(), 2)), Time: 1_800_000_000}
+			entries[j] = protocol.Entry{To: to, Amount: protocol.Amount(1 + 400*math.Pow(t.rng.Float64(), 2)), Time: 1_799_700_000 + 500*int64(j)}
+			if t.rng.IntN(2) == 0 { // A payment is typed, or answers a till's request.
+				entries[j].GrantedAt = 1_799_600_000_000
+			} else {
+				entries[j].Ref = "till-123456-" + strconv.FormatUint(1<<62|t.rng.Uint64()>>2, 36)[:11] + "/2.50"
+			}
 		}
 		device := protocol.DeviceID(3 + t.rng.IntN(3*t.accounts))
 		postings[i] = protocol.Posting{
@@ -84,11 +92,12 @@ func BenchmarkIndex(b *testing.B) {
 
 func measureIndex(b *testing.B, blocks [][]protocol.Posting, spends float64) {
 	dir, top := b.TempDir(), uint64(len(blocks))
-	x, err := Open(disk.OS, dir, *benchGeneration, slog.New(slog.DiscardHandler))
+	a, archived := archiveOf(b, disk.OS, b.TempDir(), blocks)
+	x, err := Open(disk.OS, dir, a, *benchGeneration, slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
 	start, startCPU := time.Now(), cpuTime(b)
 	for i, postings := range blocks {
-		require.NoError(b, x.Add(uint64(i+1), postings))
+		require.NoError(b, x.Add(archived[i], postings))
 	}
 	require.NoError(b, x.Flush())
 	b.ReportMetric(spends/time.Since(start).Seconds(), "spends/s")
@@ -97,12 +106,12 @@ func measureIndex(b *testing.B, blocks [][]protocol.Posting, spends float64) {
 	}
 	b.ReportMetric(float64(cpuTime(b)-startCPU)/spends, "cpu-ns/spend")
 	written := x.db.Metrics().Total()
-	b.ReportMetric(float64(written.TableBytesFlushed+written.TableBytesCompacted+written.BlobBytesFlushed+written.BlobBytesCompacted)/spends, "written-B/spend")
+	b.ReportMetric(float64(uint64(x.written)+written.TableBytesFlushed+written.TableBytesCompacted+written.BlobBytesFlushed+written.BlobBytesCompacted)/spends, "written-B/spend")
 	require.NoError(b, x.Close())
 	b.ReportMetric(float64(folderSize(b, dir))/spends, "disk-B/spend")
 
 	start = time.Now()
-	x, err = Open(disk.OS, dir, *benchGeneration, slog.New(slog.DiscardHandler))
+	x, err = Open(disk.OS, dir, a, *benchGeneration, slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
 	defer x.Close()
 	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
@@ -111,45 +120,53 @@ func measureIndex(b *testing.B, blocks [][]protocol.Posting, spends float64) {
 	b.ReportMetric(0, "ns/op")
 }
 
-// BenchmarkUpdate measures the index's part of a payee's update: 500 receipts from different payers, and 200 lines of news.
-func BenchmarkUpdate(b *testing.B) {
-	x, err := Open(disk.OS, b.TempDir(), DefaultGeneration, slog.New(slog.DiscardHandler))
-	require.NoError(b, err)
-	defer x.Close()
-	t, top := newTraffic(*benchSeed, 50_000, 500), uint64(*benchSpends/50_000)
-	var payers []protocol.DeviceID
-	for height := range top {
-		postings := t.block(height+1, 100)
-		require.NoError(b, x.Add(height+1, postings))
-		for _, p := range postings {
-			payers = append(payers, p.Run.Device)
-		}
+func archiveOf(t testing.TB, fsys disk.FS, dir string, blocks [][]protocol.Posting) (a *archive.Archive, archived []*protocol.Block) {
+	a, err := archive.Open(fsys, dir, archive.DefaultVolumeSize, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() { a.Close() })
+	for i, postings := range blocks {
+		archived = append(archived, blockOf(uint64(i+1), postings, false))
+		require.NoError(t, a.Append(archive.Record{Height: uint64(i + 1), Data: archived[i].Encode()}))
 	}
-	require.NoError(b, x.Flush())
-	tell := func() {
-		q, views := &protocol.Query{Height: top, Account: vendor}, make([]protocol.SpendView, 500)
-		for i := range views {
-			q.Spends = append(q.Spends, protocol.SpendID{Device: payers[t.rng.IntN(len(payers))], Seq: 1 + t.rng.Uint64N(500)})
-			views[i] = protocol.SpendView{SpendID: q.Spends[i], Confirmed: true}
-		}
-		require.NoError(b, x.Tell(b.Context(), q, views))
-	}
-	news := func() {
-		_, err := x.Statement(b.Context(), &protocol.Query{Height: top, Account: protocol.AccountID(1 + t.rng.IntN(10_000)), Newest: true, Limit: 200})
-		require.NoError(b, err)
-	}
-	for range len(payers) / 50 { // until nearly every run has been asked about
-		tell()
-	}
-	for name, read := range map[string]func(){"receipts": tell, "news": news} {
-		b.Run(name, func(b *testing.B) {
-			start := cpuTime(b)
-			for b.Loop() {
-				read()
+	_, err = a.Sync()
+	require.NoError(t, err)
+	return a, archived
+}
+
+// A burst is an index of long runs, with the receipts that some payees hold: a quarter of their sales, as one device of four does.
+type burst struct {
+	*Index
+	top      uint64
+	receipts map[protocol.AccountID][]protocol.SpendID
+}
+
+func newBurst(t testing.TB, fsys disk.FS, dir string, spends, generation int, asks func(protocol.AccountID) bool) *burst {
+	traffic, blocks := newTraffic(*benchSeed, spends/2000, 500), make([][]protocol.Posting, spends/10_000)
+	b := &burst{top: uint64(len(blocks)), receipts: map[protocol.AccountID][]protocol.SpendID{}}
+	traffic.skew = 1.6
+	for i := range blocks {
+		blocks[i] = traffic.block(uint64(i+1), 20)
+		for _, p := range blocks[i] {
+			for seq, e := range p.Run.All() {
+				if asks(e.To) && e.To != p.Account && seq%4 == 0 && len(b.receipts[e.To]) < protocol.MaxUpdateSpends {
+					b.receipts[e.To] = append(b.receipts[e.To], protocol.SpendID{Device: p.Run.Device, Seq: seq})
+				}
 			}
-			b.ReportMetric(float64((cpuTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
-		})
+		}
 	}
+	for _, ids := range b.receipts {
+		slices.SortStableFunc(ids, func(a, b protocol.SpendID) int { return int(a.Device) - int(b.Device) })
+	}
+	a, archived := archiveOf(t, fsys, dir+"/archive", blocks)
+	var err error
+	b.Index, err = Open(fsys, dir+folder, a, generation, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(func() { b.Close() })
+	for i, postings := range blocks {
+		require.NoError(t, b.Add(archived[i], postings))
+	}
+	require.NoError(t, b.Flush())
+	return b
 }
 
 // firstPageMillis times a full first page, oldest first and newest first, and reports the slower.

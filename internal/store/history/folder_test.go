@@ -48,10 +48,10 @@ func (f markedFolder) Sync() error {
 // The first flush or compaction after a restart begins a new manifest, in one of Pebble's own goroutines.
 func TestAFolderThatFailsToSyncInTheBackgroundFailsTheIndexWithNoPanic(t *testing.T) {
 	mem, m := vfs.NewMem(), newModel(rand.New(rand.NewPCG(9, 10)), 60)
-	x := openIndex(t, mem, 40)
+	x := m.open(t, mem, 40)
 	require.NoError(t, errors.Join(m.addTo(x, 30), x.Flush(), x.Close()))
 
-	x, err := Open(markerFault{mem, make(chan struct{})}, folder, 40, slog.New(slog.DiscardHandler))
+	x, err := Open(markerFault{mem, make(chan struct{})}, folder, m, 40, slog.New(slog.DiscardHandler))
 	if err == nil {
 		err = cmp.Or(m.addTo(x, 60), x.Flush())
 		defer x.Close()

@@ -1,18 +1,20 @@
 // Package history indexes the ledger's postings, so that statements and spends can be looked up.
 //
-// Postings are numbered from 1 in the ledger's order, which is the same on every node, and each is
-// stored whole. A spend gets no row of its own: lists say which postings concern which account,
-// and a statement filters those postings. The lists grow in memory, and go to disk a generation at
-// a time, as one row for each group of accounts. The rows:
+// Postings are numbered from 1 in the ledger's order, which is the same on every node. Spends arrive
+// by payer and are asked about by payee, so the index sorts them: each entry becomes an item under
+// the account that it pays, and each posting an item under its payer. Items gather in memory, and are
+// appended to the file of pages a generation at a time, sorted by account. A query thus reads one
+// small piece of each generation that it touches, however many of its receipts or lines are there.
 //
-//	a group, generation's start    -> its list
-//	d device, a run's last seq     -> the run's number
-//	p number                       -> the posting
-//	z                              -> the index's progress
+// Pebble holds the rest, which has no row for a spend:
 //
-// Each block is one atomic batch, and Pebble flushes batches in order, so a crash takes the index
-// back to the end of some block. Open then lists again the postings of the unfinished generation,
-// and the rest comes back when the archive is replayed.
+//	a group, generation's last posting  -> the table of its pages
+//	d device, a run's last seq          -> the run's number
+//	p number                            -> the posting; a long run's entries stay in the archive
+//	z                                   -> the progress at the last generation's end
+//
+// Pages are synced before their tables are written, and Pebble flushes batches in order. So a crash takes
+// the index back to the end of some generation, and the rest comes back when the archive is replayed.
 package history
 
 import (
@@ -23,9 +25,9 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/protocol"
@@ -36,39 +38,43 @@ const maxBacklog = 64
 
 var errClosed = errors.New("the history index is closed")
 
-// An Index is written by one goroutine of its own, so that no sync waits for it.
+// An Index is written in the background, so that no sync waits for it. Blocks are turned into items on
+// any number of cores, one goroutine puts them in order, and another writes out the generation before.
 type Index struct {
 	db         *database
+	pages      vfs.File
+	archive    Archive
 	generation int
-	backlog    chan block
+	backlog    chan *block
 	added      atomic.Uint64
 	inUse      sync.RWMutex // held for reading by all that use db, so that Close can wait for them
-	cache      cache
 
-	mu       sync.Mutex
+	writing chan struct{} // has a token while a generation is written
+	written int64         // the bytes of pages, which that token guards
+
+	mu       sync.RWMutex
 	progress progress
-	recent   lists
+	heads    heads
+	growing  *generation
+	ended    *generation   // nil unless it is being written
 	advanced chan struct{} // closed when progress next changes
 }
 
-type block struct {
-	height   uint64
-	postings []protocol.Posting
-}
-
 // progress is how far the index has come.
-type progress struct {
-	Height   uint64
-	Postings uint64
-	Listed   uint64 // the postings up to here are in the lists on disk
+type progress struct{ Height, Postings uint64 }
+
+// saved is the row that says how far the index has come on disk.
+type saved struct {
+	Progress progress
+	Written  int64
 }
 
-// Open opens the index in a folder. One that is missing or damaged opens empty.
-// A generation ends when its lists have that many items: see DefaultGeneration.
-func Open(fsys disk.FS, folder string, generation int, log *slog.Logger) (*Index, error) {
-	x, err := open(fsys, folder, generation, log)
+// Open opens the index of an archive. One that is missing or damaged opens empty.
+// A generation ends when it has that many items, which bounds the index's memory: see DefaultGeneration.
+func Open(fsys disk.FS, folder string, archive Archive, generation int, log *slog.Logger) (*Index, error) {
+	x, err := open(fsys, folder, archive, generation, log)
 	if errors.Is(err, ErrDamaged) { // It has been unsealed, so the second try starts afresh.
-		x, err = open(fsys, folder, generation, log)
+		x, err = open(fsys, folder, archive, generation, log)
 	}
 	if err != nil {
 		return nil, err
@@ -78,130 +84,133 @@ func Open(fsys disk.FS, folder string, generation int, log *slog.Logger) (*Index
 	return x, nil
 }
 
-func open(fsys disk.FS, folder string, generation int, log *slog.Logger) (*Index, error) {
+func open(fsys disk.FS, folder string, archive Archive, generation int, log *slog.Logger) (*Index, error) {
 	db, err := openDatabase(fsys, folder, log)
 	if err != nil {
 		return nil, err
 	}
-	x := &Index{db: db, generation: generation, backlog: make(chan block, maxBacklog), advanced: make(chan struct{})}
+	x := &Index{
+		db: db, archive: archive, generation: generation, heads: newHeads(generation / itemsPerHead),
+		backlog: make(chan *block, maxBacklog), writing: make(chan struct{}, 1), advanced: make(chan struct{}),
+	}
 	if err := x.resume(); err != nil {
-		return nil, errors.Join(db.fail(err), db.unlessStuck(db.Close))
+		return nil, errors.Join(db.fail(err), db.unlessStuck(x.closeFiles))
 	}
 	return x, nil
 }
 
-func (x *Index) resume() error {
-	value, closer, err := x.db.Get(progressKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
+// Add queues the next block's postings. Neither they nor its commands may change afterwards. Every height
+// must be added, in order, once the archive has it; one that the index already has is ignored.
+func (x *Index) Add(from *protocol.Block, postings []protocol.Posting) error {
+	if from.Height <= x.added.Load() {
+		return x.Err()
 	}
-	defer closer.Close()
-	if _, err := binary.Decode(value, binary.BigEndian, &x.progress); err != nil {
-		return err
-	}
-	x.recent.start = x.progress.Listed
-	return x.postings(x.progress.Listed+1, x.progress.Postings, func(number uint64, p *protocol.Posting) bool {
-		x.recent.add(number, p)
-		return true
-	})
-}
-
-// Add queues the postings of the next block, which must not change afterwards. Every height must
-// be added, in order; one that the index already has is ignored.
-func (x *Index) Add(height uint64, postings []protocol.Posting) error {
+	b := &block{Block: *from, postings: postings}
+	b.preparing.Go(b.prepare)
 	select {
-	case x.backlog <- block{height, postings}:
-		x.added.Store(height)
+	case x.backlog <- b:
+		x.added.Store(from.Height)
 	case <-x.db.alive.Done():
 	}
 	return x.Err()
 }
 
 func (x *Index) work() {
+	var writer sync.WaitGroup
 	defer x.inUse.RUnlock()
+	defer writer.Wait()
 	for {
 		select {
 		case <-x.db.alive.Done():
 			return
 		case b := <-x.backlog:
-			if err := x.index(b); err != nil {
+			b.preparing.Wait()
+			if err := x.writeRows(b); err != nil {
 				x.db.fail(err)
+			} else if x.publish(b) >= x.generation {
+				write := x.endGeneration()
+				writer.Go(func() { _ = write() }) // A failure has ended the index.
 			}
 		}
 	}
 }
 
-func (x *Index) index(b block) error {
-	next := x.progress
-	if b.height <= next.Height {
+func (x *Index) writeRows(b *block) error {
+	if b.Height != x.progress.Height+1 {
+		return fmt.Errorf("block %d came where %d should have", b.Height, x.progress.Height+1)
+	} else if len(b.prepared) == 0 {
 		return nil
-	} else if next.Height++; b.height != next.Height {
-		return fmt.Errorf("block %d came where %d should have", b.height, next.Height)
 	}
 	// Without an index, a batch fails only when it is committed.
 	batch := x.db.NewBatch()
 	defer batch.Close()
-	if x.recent.count >= x.generation || next.Postings-next.Listed >= maxGenerationPostings {
-		x.recent.writeTo(batch)
-		next.Listed = next.Postings
-	}
 	var value []byte
-	for i := range b.postings {
-		p := &b.postings[i]
-		next.Postings++
-		value = p.Append(value[:0])
-		_ = batch.Set(postingKey(next.Postings), value, nil)
+	for i := range b.prepared {
+		p, number := &b.prepared[i], x.progress.Postings+uint64(i)+1
+		value = p.appendTo(value[:0])
+		_ = batch.Set(postingKey(number), value, nil)
 		if p.Run.Device != 0 {
-			_ = batch.Set(runKey(p.Run.Device, p.Run.Last()), binary.AppendUvarint(value[:0], next.Postings), nil)
+			_ = batch.Set(runKey(p.Run.Device, p.Run.Last()), binary.AppendUvarint(value[:0], number), nil)
 		}
 	}
-	value, _ = binary.Append(value[:0], binary.BigEndian, next)
-	_ = batch.Set(progressKey, value, nil)
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-	x.publish(next, b.postings)
-	x.cache.trim(time.Now())
-	return nil
+	return batch.Commit(pebble.NoSync)
 }
 
-// publish lets readers see a block that is in the database.
-func (x *Index) publish(next progress, postings []protocol.Posting) {
+// publish lets readers see a block whose rows are in the database. It returns how many items the generation has.
+func (x *Index) publish(b *block) int {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if next.Listed != x.progress.Listed {
-		x.recent.restart(next.Listed)
+	for i := range b.prepared {
+		x.progress.Postings++
+		x.heads.add(x.progress.Postings, &b.prepared[i].row)
+		x.growing.add(&b.prepared[i])
 	}
-	for i := range postings {
-		x.recent.add(x.progress.Postings+uint64(i)+1, &postings[i])
-	}
-	x.progress = next
+	x.progress.Height = b.Height
 	close(x.advanced)
 	x.advanced = make(chan struct{})
+	return int(x.growing.count)
+}
+
+// endGeneration waits until the generation before is on disk, and begins a new one. The caller must then call write.
+func (x *Index) endGeneration() (write func() error) {
+	select {
+	case x.writing <- struct{}{}:
+	case <-x.db.alive.Done():
+		return x.Err
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	ended, at := x.growing, x.progress
+	x.ended, x.growing = ended, generationAfter(at)
+	return func() error {
+		if err := x.writeGeneration(ended, at); err != nil {
+			return x.db.fail(err) // The token is kept, so that no later generation is written.
+		}
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		x.ended = nil
+		<-x.writing
+		return nil
+	}
 }
 
 // Height is the last block that has been indexed.
 func (x *Index) Height() uint64 {
-	x.mu.Lock()
-	defer x.mu.Unlock()
+	x.mu.RLock()
+	defer x.mu.RUnlock()
 	return x.progress.Height
 }
 
-// at runs use once the index has reached a height. An error from use means that the index is bad.
+// at runs use once the index has reached a height. An error from use means that the index is bad, unless it is the archive's.
 func (x *Index) at(ctx context.Context, height uint64, use func(progress) error) error {
 	x.inUse.RLock()
 	defer x.inUse.RUnlock()
 	for x.Err() == nil {
-		x.mu.Lock()
+		x.mu.RLock()
 		now, advanced := x.progress, x.advanced
-		x.mu.Unlock()
+		x.mu.RUnlock()
 		if now.Height >= height {
-			if err := use(now); err != nil {
-				return x.db.fail(err)
-			}
-			return nil
+			return x.judge(use(now))
 		}
 		select {
 		case <-advanced:
@@ -213,6 +222,13 @@ func (x *Index) at(ctx context.Context, height uint64, use func(progress) error)
 	return x.Err()
 }
 
+func (x *Index) judge(err error) error {
+	if _, archives := errors.AsType[archiveError](err); err == nil || archives {
+		return err
+	}
+	return x.db.fail(err)
+}
+
 // Await returns once a height has been indexed.
 func (x *Index) Await(ctx context.Context, height uint64) error {
 	return x.at(ctx, height, func(progress) error { return nil })
@@ -220,7 +236,12 @@ func (x *Index) Await(ctx context.Context, height uint64) error {
 
 // Flush returns once all that has been added is durable.
 func (x *Index) Flush() error {
-	return x.at(context.Background(), x.added.Load(), func(progress) error { return x.db.unlessStuck(x.db.Flush) })
+	return x.at(context.Background(), x.added.Load(), func(progress) error {
+		if err := x.endGeneration()(); err != nil {
+			return err
+		}
+		return x.db.unlessStuck(x.db.Flush)
+	})
 }
 
 // Failed is closed when the index can no longer be used. Err then says why.
@@ -235,6 +256,13 @@ func (x *Index) Close() error {
 	return x.db.unlessStuck(func() error {
 		x.inUse.Lock()
 		defer x.inUse.Unlock()
-		return x.db.Close()
+		return x.closeFiles()
 	})
+}
+
+func (x *Index) closeFiles() error {
+	if x.pages == nil {
+		return x.db.Close()
+	}
+	return errors.Join(x.pages.Close(), x.db.Close())
 }

@@ -9,8 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -33,10 +31,10 @@ func (d *Digest) Add(p *protocol.Posting) {
 // Sum is the digest so far.
 func (d *Digest) Sum() protocol.Hash { return protocol.Hash(d.hash.Sum(nil)) }
 
-// Inspect reads all of an index that is not in use, and checks that its lists and its rows for runs
-// are just those that its postings call for. It returns the index's height, and the digest of its
-// postings up to a limit. An index that is absent, or waits to be built again, has height 0.
-func Inspect(fsys disk.FS, folder string, limit uint64) (height uint64, digest protocol.Hash, err error) {
+// Inspect reads an index that is not in use, as far as a height that its archive has, and checks that its items and
+// its rows for runs are just those that its postings call for. It returns the height that it came to, and the digest
+// of the postings. An index that is absent, or waits to be built again, has height 0.
+func Inspect(fsys disk.FS, folder string, archive Archive, limit uint64) (height uint64, digest protocol.Hash, err error) {
 	db, postings := newDatabase(fsys, folder, slog.New(slog.DiscardHandler)), NewDigest()
 	db.readOnly = true
 	if _, err = sealFormat.ReadFile(fsys, db.sealPath()); errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrOtherFormat) {
@@ -47,64 +45,77 @@ func Inspect(fsys disk.FS, folder string, limit uint64) (height uint64, digest p
 	if err != nil {
 		return 0, digest, db.fail(err)
 	}
-	defer db.Close()
-	x := &Index{db: db}
-	if err = x.resume(); err == nil {
-		err = x.crossCheck(func(p *protocol.Posting) {
-			if p.Height <= limit {
-				postings.Add(p)
+	x := &Index{db: db, archive: archive}
+	defer x.closeFiles()
+	if x.pages, err = fsys.Open(x.pagesPath()); errors.Is(err, fs.ErrNotExist) {
+		return 0, postings.Sum(), nil
+	} else if err == nil {
+		err = x.loadProgress()
+	}
+	if err == nil {
+		err = x.browse(x.progress, func(r *reader) {
+			// Two sums of fingerprints are compared, so neither side need be sorted like the other.
+			if last := r.lastAt(limit); r.sumWanted(last, postings) != r.sumRuns(last)+r.sumItems(last) {
+				r.check(fmt.Errorf("its items do not match its %d postings", last))
 			}
 		})
 	}
 	if err != nil {
-		return 0, digest, db.fail(err)
+		return 0, digest, x.judge(err)
 	}
 	return min(x.progress.Height, limit), postings.Sum(), nil
 }
 
-// crossCheck compares two sums of fingerprints, so it needs neither side sorted like the other.
-func (x *Index) crossCheck(visit func(*protocol.Posting)) error {
-	var wanted, found uint64
-	listedLast := map[protocol.AccountID]uint64{}
-	err := x.postings(1, x.progress.Postings, func(number uint64, p *protocol.Posting) bool {
-		visit(p)
+// sumWanted sums up what the postings up to last call for, and adds them to a digest.
+func (r *reader) sumWanted(last uint64, postings *Digest) (sum uint64) {
+	var accounts []protocol.AccountID
+	var bodies []byte
+	for number := uint64(1); number <= last && r.err == nil; number++ {
+		granted := r.row(number).granted
+		p := row{Posting: r.posting(number)}
+		postings.Add(&p.Posting)
 		if p.Run.Device != 0 {
-			wanted += fingerprint(runRows, uint32(p.Run.Device), p.Run.Last(), number)
+			sum += fingerprint(runRows, uint32(p.Run.Device), p.Run.Last(), number)
 		}
-		concerned(p, func(account protocol.AccountID) {
-			if number <= x.progress.Listed && listedLast[account] != number {
-				listedLast[account] = number
-				wanted += fingerprint(listRows, uint32(account), 0, number)
-			}
-		})
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	rows, err := x.db.NewIter(&pebble.IterOptions{UpperBound: postingKey(0)})
-	if err != nil {
-		return err
-	}
-	for rows.First(); rows.Valid(); rows.Next() {
-		found += fingerprintRow(rows.Key(), rows.Value())
-	}
-	if err := rows.Close(); err != nil || found == wanted {
-		return err
-	}
-	return fmt.Errorf("its lists do not match its %d postings", x.progress.Postings)
-}
-
-func fingerprintRow(key, value []byte) (sum uint64) {
-	id, n := splitPairKey(key)
-	if key[0] == runRows {
-		number, _ := binary.Uvarint(value)
-		return fingerprint(runRows, id, n, number)
-	}
-	for account, number := range (row{group(id), n, value}).all {
-		sum += fingerprint(listRows, uint32(account), 0, number)
+		if accounts, bodies = p.appendItems(accounts[:0], bodies[:0]); p.granted != granted {
+			r.check(fmt.Errorf("posting %d has the wrong time for its grant", number))
+		}
+		rest := bodies
+		for slot, account := range accounts {
+			b := bodyAt(rest)
+			sum, rest = sum+fingerprintItem(account, positionOf(number, uint64(slot)), b), rest[len(b):]
+		}
 	}
 	return sum
+}
+
+func (r *reader) sumRuns(last uint64) (sum uint64) {
+	r.each([]byte{runRows}, func(key, value []byte) {
+		device, seq := splitPairKey(key)
+		if number, _ := binary.Uvarint(value); number <= last {
+			sum += fingerprint(runRows, device, seq, number)
+		}
+	})
+	return sum
+}
+
+func (r *reader) sumItems(last uint64) (sum uint64) {
+	r.each([]byte{tableRows}, func(key, value []byte) {
+		g, _ := splitPairKey(key)
+		t := readTable(key, value)
+		for n := range t.pages() {
+			for p := r.open(r.readPages(&t, n, n), n); p.next(); {
+				if at := t.positionOf(p.rank); at.number() <= last {
+					sum += fingerprintItem(protocol.AccountID(g<<groupBits)|protocol.AccountID(p.rank>>rankBits), at, p.body)
+				}
+			}
+		}
+	})
+	return sum
+}
+
+func fingerprintItem(account protocol.AccountID, at position, b body) uint64 {
+	return fingerprint(tableRows, uint32(account), uint64(at), uint64(disk.Checksum(b)))
 }
 
 // fingerprint scrambles one fact. It guards against mistakes, not against an adversary.

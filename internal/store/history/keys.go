@@ -7,20 +7,23 @@ import (
 )
 
 const (
-	listRows    = 'a'
+	tableRows   = 'a'
 	runRows     = 'd'
 	postingRows = 'p'
 )
 
 var progressKey = []byte{'z'}
 
-func listKey(g group, start uint64) []byte {
-	return pairKey(listRows, uint32(g), start)
+func tableKey(g group, last uint64) []byte {
+	return pairKey(tableRows, uint32(g), last)
 }
 
 func runKey(device protocol.DeviceID, last uint64) []byte {
 	return pairKey(runRows, uint32(device), last)
 }
+
+// pairPrefix is the length of what the keys of one group, or of one device, share.
+const pairPrefix = 5
 
 func pairKey(rows byte, id uint32, n uint64) []byte {
 	key := append(make([]byte, 0, 13), rows)

@@ -23,7 +23,7 @@ func viewsOf(q *protocol.Query, tips map[protocol.DeviceID]uint64) []protocol.Sp
 func TestASpendThatIsNamedAgainIsToldAsIfItWereNamedAlone(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 6))
 	m := newModel(rng, 40)
-	x := openIndex(t, vfs.NewMem(), 40)
+	x := m.open(t, vfs.NewMem(), 40)
 	defer x.Close()
 	require.NoError(t, m.addTo(x, 40))
 	var ids []protocol.SpendID
@@ -65,7 +65,7 @@ func TestAStrangerCannotTimeASpendByNamingItOverAndOver(t *testing.T) {
 	for first := range uint64(2) {
 		postings = append(postings, protocol.Posting{Height: 1, Account: 1, Accounts: 3, Run: protocol.NewSegment(1, first+1, protocol.Hash{}, []protocol.Entry{{To: 1, Amount: 1, Ref: "eggs"}})})
 	}
-	require.NoError(t, x.Add(1, postings))
+	require.NoError(t, x.Add(&protocol.Block{Height: 1}, postings))
 	took := func(seq uint64) time.Duration {
 		q := &protocol.Query{Height: 1, Account: 2, Spends: slices.Repeat([]protocol.SpendID{{Device: 1, Seq: seq}}, 500)}
 		views, began := viewsOf(q, map[protocol.DeviceID]uint64{1: 2}), time.Now()

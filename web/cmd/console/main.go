@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/web/internal/bridge"
 	"ferrowmere.coop/tallyline/web/internal/console"
 )
@@ -21,15 +22,18 @@ func main() {
 	bridge.Serve(map[string]bridge.Method{
 		"signIn": bridge.Func(c.SignIn),
 		"health": bridge.Func(c.Health),
+		"text":   bridge.OfBytes(table.Text),
 
 		"session":       signedIn(c, console.Steward.Session),
 		"overview":      signedIn(c, console.Steward.Overview),
 		"find":          signedIn(c, console.Steward.Find),
 		"member":        signedIn(c, console.Steward.Member),
+		"history":       signedIn(c, console.Steward.History),
+		"names":         signedIn(c, console.Steward.Names),
 		"reports":       signedIn(c, console.Steward.Reports),
 		"report":        signedIn(c, console.Steward.Report),
 		"reportCSV":     signedIn(c, console.Steward.ReportCSV),
-		"duplicates":    signedIn(c, console.Steward.Duplicates),
+		"checkImport":   signedIn(c, console.Steward.CheckImport),
 		"evidence":      signedIn(c, console.Steward.Evidence),
 		"draft":         signedIn(c, console.Steward.Draft),
 		"import":        signedIn(c, console.Steward.Import),

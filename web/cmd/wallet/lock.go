@@ -14,6 +14,8 @@ import (
 	"ferrowmere.coop/tallyline/web/internal/wallet"
 )
 
+const vaultList = "vault"
+
 // A program is a wallet behind its vault. While that is locked there is no wallet, since its records cannot be read.
 type program struct {
 	config   wallet.Config
@@ -31,13 +33,13 @@ func start(name, near string) (err error) {
 		return err
 	}
 	name = fmt.Sprintf("tallyline/%s/%s", p.config.Roster.Ledger, name)
-	if p.database, err = bridge.OpenDatabase(name); err != nil {
+	if p.database, err = bridge.OpenWithRows(name); err != nil {
 		return err
 	}
 	keyring := func(version int) (vault.Database, error) {
 		return bridge.OpenDatabase(fmt.Sprintf("%s#key%d", name, version))
 	}
-	if p.vault, err = vault.Open(vault.Config{Index: p.database.List("vault"), Database: keyring, Stretch: bridge.Stretch, Now: time.Now}); err != nil {
+	if p.vault, err = vault.Open(vault.Config{Index: p.database.List(vaultList), Database: keyring, Stretch: bridge.Stretch, Now: time.Now}); err != nil {
 		return err
 	}
 	if p.vault.Key() != nil {
@@ -54,6 +56,8 @@ func (p *program) open() (err error) {
 		}
 		return p.database.Encrypted(name, p.vault.Key())
 	}
+	p.config.Rows, p.config.Upgrading = p.database.Rows(p.vault.Key()), bridge.TellUpgrading
+	p.config.KeepOnly = func(lists ...string) error { return p.database.KeepOnly(append(lists, vaultList)...) }
 	p.config.Erase = func() error { return p.vault.Erase(p.database.Erase) }
 	if p.wallet, err = wallet.Open(p.config); err == nil {
 		_ = p.followSheet() // for a sync that was cut off before it could. A full disk must not keep the wallet shut.

@@ -18,12 +18,19 @@ func codeMethods() map[string]Method {
 	}
 	findCode := func(args []byte, beside js.Value) (any, error) {
 		grey := toBytes(beside)
-		var size struct{ Width int }
-		if err := json.Unmarshal(args, &size); err != nil {
+		var asked struct {
+			Width     int
+			EitherWay bool
+		}
+		if err := json.Unmarshal(args, &asked); err != nil {
 			return nil, err
 		}
-		picture := &image.Gray{Pix: grey, Stride: size.Width, Rect: image.Rect(0, 0, size.Width, len(grey)/size.Width)}
-		if frame, found := qr.Find(picture); found {
+		picture := &image.Gray{Pix: grey, Stride: asked.Width, Rect: image.Rect(0, 0, asked.Width, len(grey)/asked.Width)}
+		find := qr.Find
+		if asked.EitherWay {
+			find = qr.FindEitherWay
+		}
+		if frame, found := find(picture); found {
 			return collector.Add(frame), nil
 		}
 		return qr.Progress{}, nil

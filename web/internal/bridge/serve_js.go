@@ -43,6 +43,11 @@ func WithText[A, R any](f func(context.Context, A, io.Reader) (R, error)) Method
 	}
 }
 
+// OfBytes makes a Method of a function of the bytes beside a call.
+func OfBytes[R any](f func([]byte) R) Method {
+	return func(_ []byte, beside js.Value) (any, error) { return f(toBytes(beside)), nil }
+}
+
 // A longText reads a string of JavaScript's, a piece at a time.
 type longText struct {
 	text  js.Value
@@ -61,6 +66,9 @@ func (l *longText) Read(b []byte) (int, error) {
 
 // Fail tells the page why the program cannot start.
 func Fail(err error) { host().Call("fail", string(protocol.CodeOf(err)), err.Error()) }
+
+// TellUpgrading tells the page that its calls wait for the storage to be upgraded.
+func TellUpgrading() { js.Global().Call("postMessage", map[string]any{"upgrading": true}) }
 
 // Serve has the page's calls answered from now on, each in a goroutine of its own, so
 // that a payment never waits for a sync. It adds the methods for QR codes.

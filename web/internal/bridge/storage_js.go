@@ -44,6 +44,16 @@ func Stretch(passphrase string, salt []byte, rounds int) (key [32]byte, err erro
 	return key, err
 }
 
+// KeepOnly deletes every list but these. No tab may be using the others.
+func (d Database) KeepOnly(lists ...string) error {
+	var names []any
+	for _, name := range lists {
+		names = append(names, name)
+	}
+	_, err := await(d.handle, "keepOnly", names...)
+	return writeFailure(err)
+}
+
 // Erase deletes the database. Every tab's handles on it fail from then on.
 func (d Database) Erase() error {
 	_, err := await(d.handle, "erase")
@@ -56,7 +66,7 @@ type list struct{ handle js.Value }
 func (l list) Lock() (records [][]byte, changed bool, err error) {
 	found, err := await(l.handle, "lock")
 	if err != nil {
-		return nil, false, protocol.Errorf(StorageFailed, "the browser could not read its storage: %v", err)
+		return nil, false, readFailure(err)
 	} else if found.IsNull() {
 		return nil, false, nil
 	}
@@ -81,6 +91,14 @@ func (l list) Replace(record []byte) error {
 
 func (l list) write(method string, record []byte) error {
 	_, err := await(l.handle, method, fromBytes(record))
+	return writeFailure(err)
+}
+
+func readFailure(err error) error {
+	return protocol.Errorf(StorageFailed, "the browser could not read its storage: %v", err)
+}
+
+func writeFailure(err error) error {
 	if err == nil {
 		return nil
 	} else if strings.Contains(err.Error(), string(MaybeSaved)) {

@@ -17,8 +17,14 @@ var screenshots = flag.String("screenshots", "", "a folder in which to save a pi
 
 var jargon = regexp.MustCompile(`(?i:escrow|quorum)|undefined|\bnull\b|NaN|\[object`)
 
+// secondNames are for things that screens have another name for: see docs/glossary.md.
+var secondNames = regexp.MustCompile(`(?i)\b(reserv[ae]|funds|grants?|refills?|as epoch|claim number|your terms|partly synced|credit|crédito)\b`)
+
+// creditLimit is the one thing that screens call credit, besides the unit.
+var creditLimit = regexp.MustCompile(`(?i)credit limit|límite de crédito`)
+
 // stewardsWords are fine in the console, but members stumble on them.
-var stewardsWords = regexp.MustCompile(`(?i)\b(grants?|allowance|carries|held|retired?|fetch)\b`)
+var stewardsWords = regexp.MustCompile(`(?i)\b(allowance|carries|held|retired?|fetch)\b`)
 
 // ownWords leaves out what the app did not choose, such as a recovery key's words.
 func (p *Page) ownWords() string {
@@ -31,6 +37,9 @@ func (p *Page) Inspect(name string) {
 	p.t.Helper()
 	if word := jargon.FindString(p.Text()); word != "" {
 		p.t.Errorf("%s says %q:\n%s", name, word, p.Text())
+	}
+	if word := secondNames.FindString(creditLimit.ReplaceAllString(p.ownWords(), "")); word != "" {
+		p.t.Errorf("%s says %q, which has another name on screens:\n%s", name, word, p.Text())
 	}
 	if word := stewardsWords.FindString(p.ownWords()); word != "" && !strings.HasPrefix(name, "console") {
 		p.t.Errorf("%s says %q to a member:\n%s", name, word, p.Text())

@@ -187,7 +187,12 @@ func (p *Page) Choose(files ...string) {
 // FillDisk leaves an origin no room to write, until restore is called.
 func (p *Page) FillDisk(origin string) (restore func()) {
 	p.t.Helper()
-	quota := 1.0
+	return p.LimitDisk(origin, 1)
+}
+
+// LimitDisk lets an origin store only so many bytes in all, until restore is called.
+func (p *Page) LimitDisk(origin string, quota float64) (restore func()) {
+	p.t.Helper()
 	require.NoError(p.t, proto.StorageOverrideQuotaForOrigin{Origin: origin, QuotaSize: &quota}.Call(p.tab))
 	return func() { require.NoError(p.t, proto.StorageOverrideQuotaForOrigin{Origin: origin}.Call(p.tab)) }
 }

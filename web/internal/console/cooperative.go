@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -12,8 +13,8 @@ import (
 type MoneyWish struct {
 	Monthly string `json:"monthly"`
 	Percent string `json:"percent"`
-	AtOnce  string `json:"atOnce"` // a box, which is ticked unless this is empty
 	To      string `json:"to"`
+	Payer   string `json:"payer"` // who makes good, if the cooperative does not
 	Ref     string `json:"ref"`
 	Spend   string `json:"spend"`
 }
@@ -21,7 +22,6 @@ type MoneyWish struct {
 func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 	switch a.Kind {
 	case protocol.SetLevy:
-		a.AtOnce = wish.AtOnce != ""
 		a.Levy, err = protocol.ParseLevy(wish.Monthly, wish.Percent)
 	case protocol.WriteOff:
 		a.Ref = strings.TrimSpace(wish.Ref)
@@ -31,6 +31,12 @@ func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 	case protocol.MakeGood:
 		if a.To, err = protocol.ParseAccount(wish.To); err != nil {
 			return err
+		}
+		if strings.TrimSpace(wish.Payer) != "" {
+			a.Kind = protocol.ChargePayer
+			if a.Account, err = protocol.ParseAccount(wish.Payer); err != nil {
+				return err
+			}
 		}
 		a.Spend, a.Sale, err = protocol.ParseClaim(wish.Spend)
 	}
@@ -44,7 +50,7 @@ func (s Steward) PreviewLimits(ctx context.Context, file File) (steward.LimitCha
 		return nil, err
 	}
 	if len(rows) > maxImport {
-		return nil, protocol.Errorf(steward.BadCSV, "for more than %d lines, use “tallyline account limits”", maxImport)
+		return nil, protocol.Errorf(table.BadCSV, "for more than %d lines, use “tallyline account limits”", maxImport)
 	}
 	return rows.Preview(ctx, s.reader(), func() {})
 }

@@ -36,6 +36,8 @@ type paper struct {
 	Sent   bool // to the inbox
 	Done   bool
 	Opened []protocol.AccountID
+	// DoneBefore says that it was done only in that another order had done the same.
+	DoneBefore bool
 	// Unanswered says that it was approved, and the committee did not say what became of that.
 	Unanswered bool
 	Repeated   bool // the steward then asked for the same again, and was shown this
@@ -123,7 +125,7 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 		action.Clerk, action.Clerk.Limit = wish.Clerk, action.Amount
 	}
 	p := s.newPaper([]any{action, name, wish.Amendment}) // as it was understood, so that 30 is 30.00
-	if wish.Kind == protocol.MakeGood {
+	if action.Kind.MakesGood() {
 		if err := steward.CheckClaim(ctx, s.reader(), &action); err != nil {
 			return ref, err
 		}
@@ -131,7 +133,7 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 	if wish.Kind == protocol.Invite {
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
 	}
-	if wish.Kind == protocol.OpenAccounts || action.AtOnce || wish.Amendment != nil {
+	if wish.Kind == protocol.OpenAccounts || wish.Kind == protocol.ChargeDues || wish.Amendment != nil {
 		if ref, found, err := s.unanswered(ctx, p); found || err != nil {
 			return ref, err
 		}
@@ -165,11 +167,11 @@ func (s Steward) draftBasis(ctx context.Context) (protocol.Outcome, error) {
 
 // Import drafts the orders that open the accounts in a CSV file.
 func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
-	members, err := steward.ParseMembers([]byte(file.Text))
+	list, err := steward.ParseMembers([]byte(file.Text))
 	if err != nil {
 		return Ref{}, err
 	}
-	if len(members) > maxImport {
+	if len(list.Members) > maxImport {
 		return Ref{}, protocol.Errorf("long_import", "the console imports up to %d members at a time", maxImport)
 	}
 	p := s.newPaper(file)
@@ -192,7 +194,7 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 		p.Salt = e.own.Salt // With the same recovery keys, what it has opened is not opened again.
 		break
 	}
-	return s.open(ctx, p, members)
+	return s.open(ctx, p, list.Members)
 }
 
 func (s Steward) open(ctx context.Context, p *paper, members []protocol.Opening) (Ref, error) {

@@ -94,7 +94,9 @@ func (s Steward) outsideInbox(own *paper) *steward.Proposal {
 
 // note keeps what has become of a paper, for when the inbox has dropped it.
 func (s Steward) note(p *steward.Proposal) error {
-	return s.edit(Ref{p.ID}, func(own *paper) { own.Sent, own.Done, own.Opened = true, p.State == steward.Done, p.Opened })
+	return s.edit(Ref{p.ID}, func(own *paper) {
+		own.Sent, own.Done, own.Opened, own.DoneBefore = true, p.State == steward.Done, p.Opened, p.Repeated()
+	})
 }
 
 func (s Steward) entry(ctx context.Context, ref Ref) (entry, error) {

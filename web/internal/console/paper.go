@@ -26,6 +26,7 @@ type Paper struct {
 	Missing       int              `json:"missing"`
 	WithdrawnByMe bool             `json:"withdrawnByMe"`
 	CanWithdraw   bool             `json:"canWithdraw"`
+	DeclinedBy    []string         `json:"declinedBy,omitempty"`
 	Unsent        bool             `json:"unsent"`            // this browser has signatures from a file that the inbox lacks
 	Awaited       []string         `json:"awaited,omitempty"` // new stewards who have yet to countersign
 	Bylaws        *protocol.Bylaws `json:"bylaws"`            // by which it is judged
@@ -63,7 +64,7 @@ func (s Steward) view(p entry) Paper {
 	view := Paper{
 		Ref: Ref{p.ID}, Expires: p.Orders.Expires(), State: p.State, By: steward.NameOf(s.client.Roster(), p.By), Opened: p.Opened,
 		SignedByMe: p.Orders.SignedBy(me), WithdrawnByMe: slices.Contains(p.Withdrawn, me), Unsent: p.unsent, Kept: p.own != nil,
-		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated, DoneBefore: p.Repeated(),
+		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated, DoneBefore: p.Repeated() || p.own != nil && p.own.DoneBefore,
 	}
 	if p.Refusal != protocol.OK {
 		view.Refusal = p.Refusal.Err().Error()
@@ -74,7 +75,7 @@ func (s Steward) view(p entry) Paper {
 	for _, order := range p.Orders {
 		view.Actions = append(view.Actions, order.Action)
 	}
-	view.Lost, view.NumbersAsOf = p.Orders.Lost(roster), p.Orders.NumbersAsOf()
+	view.Lost, view.NumbersAsOf, view.DeclinedBy = p.Orders.Lost(roster), p.Orders.NumbersAsOf(), p.DeclinedBy(roster)
 	view.Says = describe(roster, view.Actions)
 	first := view.Actions[0]
 	hasKeys := p.own != nil && p.own.Drafter != protocol.PublicKey{} && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
@@ -95,6 +96,7 @@ type Phrase struct {
 	Text    string              `json:"text,omitempty"`
 	Account *protocol.AccountID `json:"account,omitempty"`
 	Amount  *protocol.Amount    `json:"amount,omitempty,string"` // a sum of limits may be too large for a JavaScript number
+	Date    steward.Date        `json:"date,omitzero"`
 }
 
 func describe(roster *protocol.Roster, actions []protocol.Action) (sentences [][]Phrase) {
@@ -120,6 +122,8 @@ func phrases(sentence protocol.Sentence) []Phrase {
 			list[i].Account = &part
 		case protocol.Amount:
 			list[i].Amount = &part
+		case steward.Date:
+			list[i].Date = part
 		default:
 			list[i].Text = fmt.Sprint(part)
 		}

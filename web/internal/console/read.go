@@ -8,10 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-const (
-	accountsPerPage = 50
-	recentLines     = 15
-)
+const accountsPerPage = 50
 
 func (s Steward) reader() client.Reader { return s.client.Reader(s.key) }
 
@@ -53,21 +50,20 @@ type Target struct {
 // A Member is an account with the newest of its history.
 type Member struct {
 	*protocol.AccountView
-	Lines []protocol.Line `json:"lines"`
+	History History `json:"history"`
 }
 
 // Member reads one account.
 func (s Steward) Member(ctx context.Context, target Target) (member Member, err error) {
-	if member.AccountView, err = s.reader().Account(ctx, target.Account); err != nil {
-		return member, err
+	if member.AccountView, err = s.reader().Account(ctx, target.Account); err == nil {
+		member.History, err = s.History(ctx, Place{Account: target.Account})
 	}
-	member.Lines = []protocol.Line{}
-	for line, err := range s.reader().Statement(ctx, protocol.Query{Account: target.Account, Newest: true, Limit: recentLines}) {
-		if member.Lines = append(member.Lines, line); err != nil || len(member.Lines) == recentLines {
-			return member, err
-		}
-	}
-	return member, nil
+	return member, err
+}
+
+// Names says whose some accounts are.
+func (s Steward) Names(ctx context.Context, of struct{ Accounts []protocol.AccountID }) (steward.Names, error) {
+	return steward.LookUp(ctx, s.reader(), of.Accounts, func() {})
 }
 
 // Evidence is a proof of cheating, whose signatures have been checked here.

@@ -30,30 +30,37 @@ func (s Steward) ReportCSV(ctx context.Context, wish steward.ReportWish) (string
 	return text.String(), err
 }
 
-// Duplicates says which members in a file may have an account already. It has
-// no warning for a file that Import will refuse as too long, or has taken before.
-func (s Steward) Duplicates(ctx context.Context, file File) ([]steward.Duplicate, error) {
+// Warnings are what a steward should see before a file of members is imported.
+type Warnings struct {
+	Duplicates []steward.Duplicate `json:"duplicates,omitempty"`
+	Unused     []string            `json:"unused,omitempty"` // the columns that are left out
+}
+
+// CheckImport reads a file of members. It looks for no duplicates in one that Import will refuse as too long, or has taken before.
+func (s Steward) CheckImport(ctx context.Context, file File) (found Warnings, err error) {
 	text := []byte(file.Text)
-	members, err := steward.ParseMembers(text)
+	list, err := steward.ParseMembers(text)
 	if err != nil {
-		return nil, err
+		return found, err
 	}
+	found.Unused = list.Unused
 	d, err := s.drafts.Read()
 	source := protocol.HashOf(text)
-	if err != nil || len(members) > maxImport || slices.ContainsFunc(d.Papers, func(p *paper) bool { return p.Source == source }) {
-		return []steward.Duplicate{}, err
+	if err != nil || len(list.Members) > maxImport || slices.ContainsFunc(d.Papers, func(p *paper) bool { return p.Source == source }) {
+		return found, err
 	}
 	in, err := s.inbox(ctx)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		found.Duplicates, err = in.Duplicates(ctx, s.reader(), list, func() {})
 	}
-	return in.Duplicates(ctx, s.reader(), text, func() {})
+	return found, err
 }
 
 // A Review is what the ledger says now about the members in a paper.
 type Review struct {
 	Names     steward.Names       `json:"names"`
 	Namesakes []steward.Duplicate `json:"namesakes,omitempty"`
+	Warnings  [][]Phrase          `json:"warnings,omitempty"`
 }
 
 // Review looks them up, for a steward who is about to sign.
@@ -62,8 +69,15 @@ func (s Steward) Review(ctx context.Context, ref Ref) (review Review, err error)
 	if err != nil {
 		return review, err
 	}
-	if review.Names, err = steward.LookUp(ctx, s.reader(), e.Orders.Accounts(), func() {}); err == nil && (e.State == draft || e.State.Open()) {
-		review.Namesakes, err = e.Orders.NamesakesLeft(ctx, s.client, s.key, func() {})
+	if review.Names, err = steward.LookUp(ctx, s.reader(), e.Orders.Accounts(), func() {}); err != nil || e.State != draft && !e.State.Open() {
+		return review, err
+	}
+	if review.Namesakes, err = e.Orders.NamesakesLeft(ctx, s.client, s.key, func() {}); err != nil {
+		return review, err
+	}
+	warnings, err := e.Orders.Warnings(ctx, s.reader(), s.client.Roster())
+	for _, warning := range warnings {
+		review.Warnings = append(review.Warnings, phrases(warning))
 	}
 	return review, err
 }

@@ -2,15 +2,16 @@ package wallet
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
+	"ferrowmere.coop/tallyline/member"
 )
 
 // payOften makes small payments to a stall, with no signal.
@@ -29,16 +30,13 @@ func (p *phone) syncWhole() View {
 }
 
 func TestABillPaidTwiceIsMarkedThoughManySalesCameBetween(t *testing.T) {
-	if knownbug.Shown(t, 299, "has no mark") {
-		return
-	}
 	n := newTown(t)
 	stall, ada, bob := n.member(), n.member(), n.member()
 	request := stall.ask("50")
 	ada.pay(request, 0)
 	ada.sync()
 	stall.sync()
-	ada.payOften(stall, 3*recent)
+	ada.payOften(stall, 3*client.NewestLines)
 	ada.sync()
 	n.Pass(time.Minute)
 	bob.pay(request, 0)
@@ -46,27 +44,25 @@ func TestABillPaidTwiceIsMarkedThoughManySalesCameBetween(t *testing.T) {
 	if stall.syncWhole().Payments[0].Excess != 50_00 {
 		t.Error("the second payment has no mark on the first screen")
 	}
-	if fixture.Must(stall.Search(t.Context(), Search{Limit: 50})).Payments[0].Excess != 50_00 {
+	if fixture.Must(stall.Search(t.Context(), member.Search{Limit: 50})).Payments[0].Excess != 50_00 {
 		t.Error("the second payment has no mark in the history")
 	}
 }
 
 func TestTheFirstScreenListsTheNewestSaleThoughItsPayersClockWasSlow(t *testing.T) {
-	if knownbug.Shown(t, 883, "the first screen leaves out") {
-		return
-	}
 	n, ctx := newTown(t), t.Context()
 	stall, ada, bob := n.member(), n.member(), n.member()
-	ada.pay(stall.ask("8"), 0) // as a slow clock would date what the till notices below
+	request := stall.ask("8")
+	ada.pay(request, 0) // as a slow clock would date what the till notices below
 	n.Pass(time.Hour)
-	bob.payOften(stall, 3*recent)
+	bob.payOften(stall, 3*client.NewestLines)
 	n.Pass(time.Hour)
 	ada.sync()
 	sale := stall.sync().Payments[0]
-	fixture.Must(stall.Counted(ctx, Sales{[]Sale{{sale.ID, sale.PayersDate, sale.Request}}}))
+	stall.notice(request)
 	bob.sync()
 	listed := stall.syncWhole().Payments
-	require.Equal(t, sale.ID, fixture.Must(stall.Search(ctx, Search{Limit: 50})).Payments[0].ID)
+	require.Equal(t, sale.ID, fixture.Must(stall.Search(ctx, member.Search{Limit: 50})).Payments[0].ID)
 	if !slices.ContainsFunc(listed, func(p *Payment) bool { return p.ID == sale.ID }) {
 		t.Error("the first screen leaves out the sale that the history has first")
 	}
@@ -76,11 +72,11 @@ func TestWhatABillHasBroughtCountsOldPartsButNotRefunds(t *testing.T) {
 	n, ctx := newTown(t), t.Context()
 	stall, ada := n.member(), n.member()
 	request := stall.ask("100")
-	paid := func() int { return int(fixture.Must(stall.PaidTowards(ctx, *request))) }
+	paid := func() int { return int(fixture.Must(stall.own.Bill(*request)).Paid) }
 	ada.pay(request, 60_00)
 	ada.sync()
 	first := stall.sync().Payments[0]
-	ada.payOften(stall, 3*recent)
+	ada.payOften(stall, 3*client.NewestLines)
 	ada.sync()
 	n.member().pay(request, 40_00) // the till never hears of it
 	stall.syncWhole()
@@ -89,23 +85,16 @@ func TestWhatABillHasBroughtCountsOldPartsButNotRefunds(t *testing.T) {
 	require.Equal(t, 35_00, paid())
 }
 
-// pagesRead counts the older pages of the history that a new tab reads to do something.
+// pagesRead counts the pages of the table that a new tab reads to do something.
 func (p *phone) pagesRead(do func(*Wallet)) int {
-	config, pages := p.config, map[string]bool{}
-	config.Storage = func(name string) device.Storage {
-		if strings.HasPrefix(name, "statement-") {
-			pages[name] = true
-		}
-		return p.config.Storage(name)
-	}
+	config := p.config
+	config.Rows, p.pages.Reads = ordered.Paged(p.pages), 0
 	do(fixture.Must(Open(config)))
-	return len(pages)
+	p.t.Logf("it read %d of %d pages", p.pages.Reads, len(p.pages.Stored))
+	return p.pages.Reads
 }
 
 func TestTheFirstScreenReadsFewPagesAfterManyPayersHadNoSignal(t *testing.T) {
-	if knownbug.Shown(t, 885, "pages for four rows") {
-		return
-	}
 	n := newTown(t)
 	stall := n.member()
 	var payers []*phone
@@ -113,7 +102,7 @@ func TestTheFirstScreenReadsFewPagesAfterManyPayersHadNoSignal(t *testing.T) {
 		payers = append(payers, n.member())
 	}
 	for _, p := range payers {
-		p.payOften(stall, recent-1)
+		p.payOften(stall, client.NewestLines-1)
 	}
 	for _, p := range payers {
 		n.Pass(time.Second)
@@ -129,9 +118,6 @@ func TestTheFirstScreenReadsFewPagesAfterManyPayersHadNoSignal(t *testing.T) {
 }
 
 func TestASaleReadsNoOldPageThoughAPaymentOnItIsDatedAhead(t *testing.T) {
-	if knownbug.Shown(t, 884, "old pages") {
-		return
-	}
 	n := newTown(t)
 	stall, bob := n.member(), n.member()
 	config := bob.config
@@ -139,14 +125,14 @@ func TestASaleReadsNoOldPageThoughAPaymentOnItIsDatedAhead(t *testing.T) {
 	fixture.Must(fixture.Must(Open(config)).device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1}))
 	bob.sync()
 	ada := n.member()
-	ada.payOften(stall, 3*recent)
+	ada.payOften(stall, 3*client.NewestLines)
 	ada.sync()
 	stall.syncWhole()
 	n.Pass(time.Hour)
 	n.member()
 	stall.sync()
 	request := stall.ask("8")
-	if read := stall.pagesRead(func(w *Wallet) { fixture.Must(w.device.Collect(request.Reference, 0)) }); read > 0 {
-		t.Errorf("adding up a new bill read %d old pages", read)
+	if read := stall.pagesRead(func(w *Wallet) { fixture.Must(w.device.Collect(request.Reference, 0)) }); read > 2 { // the root, and the one with the head and the bills
+		t.Errorf("adding up a new bill read %d pages", read)
 	}
 }

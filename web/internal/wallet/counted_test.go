@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -29,18 +30,13 @@ func TestANoticedSaleIsNotGoodAgainHoweverManyFollowIt(t *testing.T) {
 	stall, mallory := n.member(), n.member()
 	notice := func(r *Request) {
 		mallory.sync()
-		var s Sales
-		for _, p := range stall.sync().Payments {
-			if p.Request == r.Reference {
-				s.Payments = append(s.Payments, Sale{p.ID, p.PayersDate, p.Request})
-			}
-		}
-		fixture.Must(stall.Counted(t.Context(), s))
+		stall.sync()
+		stall.notice(r)
 	}
 	big, small := stall.ask("50"), stall.ask("2")
 	receipt := mallory.pay(big, 0)
 	notice(big)
-	for range recent {
+	for range client.NewestLines {
 		fixture.Must(mallory.device.Pay(device.Bill{To: stall.Wallet.account(), Amount: 1, Ref: small.Reference}))
 	}
 	notice(small)
@@ -80,7 +76,7 @@ func TestAReceiptThatAnotherTabTakesWhileItsSaleIsCountedIsDoubtedOrReported(t *
 		bill := stall.ask("8")
 		receipt := pat.pay(bill, 0)
 		pat.sync()
-		sale := stall.sync().Payments[0]
+		stall.sync()
 
 		left, good, config := -1, false, stall.config
 		config.Storage = func(name string) device.Storage {
@@ -95,7 +91,7 @@ func TestAReceiptThatAnotherTabTakesWhileItsSaleIsCountedIsDoubtedOrReported(t *
 		}
 		tab := fixture.Must(Open(config))
 		left = step
-		taken := fixture.Must(tab.Counted(t.Context(), Sales{[]Sale{{sale.ID, sale.PayersDate, sale.Request}}})).Taken
+		taken := fixture.Must(tab.Counted(t.Context(), *bill)).Taken
 		require.True(t, good || step > 1, "a receipt that comes first is good")
 		require.False(t, good && len(taken) == 0, "both tabs call it good, at step %d", step)
 		reached = left <= 0
@@ -106,22 +102,25 @@ func TestASaleIsNewOnlyToTheFirstTabThatNoticesIt(t *testing.T) {
 	n, ctx := newTown(t), t.Context()
 	stall, pat := n.member(), n.member()
 	tab, bill := fixture.Must(Open(stall.config)), stall.ask("")
-	pay := func(times int) (sales []Sale) {
+	// pay returns the IDs of all the bill's payments, newest first.
+	pay := func(times int) (ids []string) {
 		for range times {
 			fixture.Must(pat.device.Pay(device.Bill{To: stall.Wallet.account(), Amount: 1_00, Ref: bill.Reference}))
 		}
 		pat.sync()
-		for _, p := range stall.sync().Payments[:times] {
-			sales = append(sales, Sale{p.ID, p.PayersDate, p.Request})
+		for _, p := range stall.sync().Payments {
+			ids = append(ids, p.ID)
 		}
-		return sales
+		return ids
 	}
-	counted := func(w *Wallet, sales ...Sale) bool { return fixture.Must(w.Counted(ctx, Sales{sales})).Counted }
-	first := pay(3)
-	require.False(t, counted(stall.Wallet, first[0], first[2], first[1]), "a sale's parts do not count each other")
-	require.True(t, counted(tab, first...))
-	require.False(t, counted(tab, pay(1)...), "a later payment is new")
-	require.True(t, counted(stall.Wallet, pay(1)[0], first[1]), "one old part is enough")
+	counted := func(w *Wallet, except ...string) bool {
+		return fixture.Must(w.Counted(ctx, Request{Reference: bill.Reference, Earlier: except})).Counted
+	}
+	pay(3)
+	require.False(t, counted(stall.Wallet), "a sale's parts do not count each other")
+	require.True(t, counted(tab))
+	require.False(t, counted(tab, pay(1)[1:]...), "a later payment is new")
+	require.True(t, counted(stall.Wallet, pay(1)[1:4]...), "one old part is enough")
 }
 
 func TestASaleThatWasInAnotherTabsSumIsNotNewWhenItIsNoticed(t *testing.T) {
@@ -130,8 +129,9 @@ func TestASaleThatWasInAnotherTabsSumIsNotNewWhenItIsNoticed(t *testing.T) {
 	bill := stall.ask("8")
 	pat.pay(bill, 5_00)
 	pat.sync()
-	sale := stall.sync().Payments[0]
+	stall.sync()
 	require.Zero(t, stall.take(n.member().pay(bill, 3_00), bill).Parts.Due)
+	fixture.Must(stall.Sync(t.Context(), SyncWish{HandIn: true}))
 	tab := fixture.Must(Open(stall.config))
-	require.True(t, fixture.Must(tab.Counted(t.Context(), Sales{[]Sale{{sale.ID, sale.PayersDate, sale.Request}}})).Counted)
+	require.True(t, fixture.Must(tab.Counted(t.Context(), *bill)).Counted)
 }

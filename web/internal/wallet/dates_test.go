@@ -11,6 +11,8 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func TestAPayersWrongDateMovesNoSaleOutOfTheDaysTakings(t *testing.T) {
@@ -31,8 +33,8 @@ func TestAPayersWrongDateMovesNoSaleOutOfTheDaysTakings(t *testing.T) {
 			receipt := fixture.Must(payer.Pay(fixture.Must(device.ParseInvoice(n.Founding.Ledger, request.Text)))).Receipt
 			if noticed {
 				fixture.Must(link.Sync(ctx, payer, 0))
-				p := till.sync().Payments[0]
-				fixture.Must(till.Counted(ctx, Sales{[]Sale{{p.ID, p.PayersDate, p.Request}}}))
+				till.sync()
+				till.notice(request)
 			} else {
 				till.take(receipt, request)
 				require.Equal(t, 3_00, takings(till), wrong)
@@ -62,7 +64,7 @@ func TestASaleWhosePayersDateIsAheadIsInOneDaysTakings(t *testing.T) {
 	till.sync()
 	till.take(receipt, nil)
 	sales := func(from time.Time) int {
-		return len(fixture.Must(till.Takings(ctx, Day{from.UnixMilli(), from.Add(day).UnixMilli()})).Payments)
+		return len(find(till.Wallet, member.Search{From: protocol.TimeOf(from), To: protocol.TimeOf(from.Add(day)), Trade: true}))
 	}
 	require.Equal(t, 1, sales(n.Now().Add(-day/2)))
 	require.Zero(t, sales(n.Now().Add(day/2)))

@@ -3,79 +3,97 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
-	"maps"
-	"math"
-	"slices"
 	"strings"
 	"time"
 
-	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/app/export"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/member"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A Span is the payments between two of their payers' dates, in milliseconds. A From or a To of 0 sets no bound.
-type Span struct {
-	From int64 `json:"from"`
-	To   int64 `json:"to"`
-	// Lacks is the note, in the member's language, of the row that says that payments are missing.
-	Lacks string `json:"lacks,omitzero"`
+// exportRows is how many payments one step of an export holds in memory.
+var exportRows = 5000
+
+// Exporting asks for one step of an export.
+type Exporting struct {
+	// Words are the screens' own for each kind and status, and for the notes of the rows that are no payments.
+	Words map[string]string
+	After *Progress
 }
 
-// spanRows is about how many payments one Export holds in memory.
-var spanRows = 50_000
-
-// ExportSpans cuts the history into spans, oldest first, that are small enough to Export.
-func (w *Wallet) ExportSpans(context.Context, None) ([]Span, error) {
-	const hour = 60 * 60
-	rows := map[int64]int{}
-	for lines, err := range w.history.Pages(device.WholeHistory) {
-		if err != nil {
-			return nil, err
-		}
-		for i := range lines {
-			rows[lines[i].Time/hour]++
-		}
-	}
-	spans, count := []Span{{}}, 0
-	for _, at := range slices.Sorted(maps.Keys(rows)) {
-		if count > 0 && count+rows[at] > spanRows && at > 0 {
-			spans[len(spans)-1].To = at * hour * 1000
-			spans, count = append(spans, Span{From: at * hour * 1000}), 0
-		}
-		count += rows[at]
-	}
-	return spans, nil
+// Progress is how far an export has come.
+type Progress struct {
+	Cursor *member.Cursor
+	// Balance and Incomplete are as of its first step, and Sum adds up the changes to the balance in its rows.
+	Balance, Sum protocol.Amount
+	Incomplete   bool
 }
 
-// Export writes a span of the history as CSV, oldest first, with the names and notes that only this device has.
-// Only the first span has the headings. It needs no network, so each row says whether it is confirmed.
+// Exported is some rows of the file. The last step has no Next, and gives the Head, which goes before the rows of every step.
+type Exported struct {
+	Head string    `json:"head"`
+	Rows string    `json:"rows"`
+	Next *Progress `json:"next,omitzero"`
+}
+
+// Export writes the payments that the device has as CSV, oldest first, with the names and notes that only it knows. It needs no network.
 // A history with a gap is still exported, since a device that has lost its place may never fill it, but a row says so.
-func (w *Wallet) Export(_ context.Context, s Span) (string, error) {
+func (w *Wallet) Export(ctx context.Context, e Exporting) (Exported, error) {
 	book, bookErr := w.bookToShow()
-	lacks := func() bool { return w.history.Lacks() || w.history.Behind() }
-	lacked := lacks() // a sync may close a gap, or open one, while the pages are read
-	payments, err := w.gather(sieve{enough: math.MaxInt, from: s.From / 1000, keeps: func(p *Payment) bool {
-		return (s.From == 0 || s.From <= p.PayersDate) && (s.To == 0 || p.PayersDate < s.To) // a receipt and its line have the same
-	}})
-	var text strings.Builder
-	out := csv.NewWriter(&text) // a Builder never fails
-	if s.From == 0 {
-		out.Write([]string{"time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of"})
+	before, err := w.own.Summary()
+	at := *cmp.Or(e.After, &Progress{Balance: before.Balance, Incomplete: before.Lacks || before.Behind})
+	found, searchErr := w.search(ctx, book, member.Search{Oldest: true, Limit: exportRows, After: at.Cursor})
+	if err := cmp.Or(bookErr, err, searchErr); err != nil {
+		return Exported{}, err
 	}
-	if lacked || lacks() {
-		out.Write([]string{"", "incomplete", "", "", "", "", "", s.Lacks, "", ""})
-	}
-	for _, p := range slices.Backward(payments) {
-		var refundOf string
-		if p.Refund {
-			refundOf = spendName(p.line.Refund)
+	var rows strings.Builder
+	out := table.NewWriter(&rows)
+	for _, p := range found.Payments {
+		var id any = p.ID
+		if spend, err := protocol.ParseSpend(p.ID); err == nil {
+			id = spend
 		}
-		out.Write([]string{
-			time.UnixMilli(p.Time).UTC().Format(time.RFC3339), string(p.Kind), p.Status.String(), p.Other.String(),
-			export.Inert(p.Name), export.Inert(book.nickname(p)), export.Change(w.account(), p.line).String(), export.Inert(p.Note), p.ID, refundOf,
-		})
+		at.Sum += p.Change
+		out.Row(time.UnixMilli(p.Time), e.word(kindOf(p)), e.word(p.Status.String()), p.Other, p.Name, book.nickname(p), p.Signed(), p.Note, id, p.RefundOf, p.Change)
 	}
-	out.Flush()
-	return text.String(), cmp.Or(bookErr, err)
+	if err := out.Flush(); found.Next != nil || err != nil {
+		at.Cursor = found.Next
+		return Exported{Rows: rows.String(), Next: &at}, err
+	}
+	head, err := w.head(e, at)
+	return Exported{Head: head, Rows: rows.String()}, err
+}
+
+// head has the headings, and a row for whatever keeps the payments from adding up to the balance.
+func (w *Wallet) head(e Exporting, at Progress) (string, error) {
+	now, err := w.own.Summary()
+	var head strings.Builder
+	out := table.NewWriter(&head, "time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of", "balance_change")
+	if at.Incomplete || now.Lacks || now.Behind || now.Balance != at.Balance { // another tab may have synced or paid meanwhile
+		out.Row("", "incomplete", "", "", "", "", "", e.Words["incomplete"], "", "", "")
+	}
+	if now.Since != 0 {
+		var sum any = at.Balance - at.Sum
+		if account := now.Heard.Account; account == nil || account.SalesOnly { // it is not told the balance
+			sum = ""
+		}
+		out.Row("", "earlier", "", "", "", "", "", e.Words["earlier"], "", "", sum)
+	}
+	err = cmp.Or(err, out.Flush())
+	return head.String(), err
+}
+
+func (e Exporting) word(key string) string { return cmp.Or(e.Words[key], key) }
+
+func kindOf(p *sales.Payment) string {
+	switch {
+	case p.Kind != protocol.MovedBySpend:
+		return string(p.Kind)
+	case p.Refund:
+		return "refund"
+	case p.Incoming:
+		return "received"
+	}
+	return "paid"
 }

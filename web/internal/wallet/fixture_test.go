@@ -7,10 +7,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/ordered/orderedtest"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -37,6 +43,7 @@ type phone struct {
 	*Wallet
 	town
 	lists  map[string]*device.Memory
+	pages  *orderedtest.Pages // nil for a backup
 	erased bool
 	link   atomic.Pointer[link]
 }
@@ -66,7 +73,12 @@ func (n town) open(lists map[string]*device.Memory) *phone {
 		deliver()
 		return nil
 	}
+	if lists[deviceList] == nil {
+		p.pages = new(orderedtest.Pages)
+		lists[deviceList] = &device.Memory{Rows: ordered.Paged(p.pages)}
+	}
 	p.Wallet = fixture.Must(Open(Config{
+		Rows:   lists[deviceList].Store(),
 		Roster: n.Founding, Transport: unhedged{clienttest.Nodes{Committee: n.Committee, Link: carry}}, Now: n.Now,
 		Erase: func() error { p.erased = true; return nil },
 		Storage: func(name string) device.Storage {
@@ -155,6 +167,39 @@ func (p *phone) take(receipt string, r *Request) Received {
 	received := fixture.Must(p.Receive(p.t.Context(), Receiving{Text: receipt, Request: r}))
 	fixture.Must(p.Told(p.t.Context(), received.Ticket))
 	return received
+}
+
+// notice has the till call a sale good from the statement alone.
+func (p *phone) notice(r *Request) *member.Noticed {
+	noticed := fixture.Must(p.Counted(p.t.Context(), *r))
+	require.NotNil(p.t, noticed)
+	return noticed
+}
+
+func (p *phone) openBills() []sales.OpenBill {
+	return fixture.Must(device.FromTable(p.device, (*sales.Table).OpenBills))
+}
+
+// find takes every step of a search.
+func find(w *Wallet, s member.Search) (all []*Payment) {
+	for s.Limit = 500; ; {
+		found := fixture.Must(w.Search(context.Background(), s))
+		if all, s.After = append(all, found.Payments...), found.Next; s.After == nil {
+			return all
+		}
+	}
+}
+
+func everyPayment(w *Wallet) []*Payment { return find(w, member.Search{}) }
+
+// exportOf takes every step of an export.
+func exportOf(w *Wallet) (file string) {
+	for e := (Exporting{Words: map[string]string{"incomplete": "Faltan pagos", "received": "Pago recibido"}}); ; {
+		step := fixture.Must(w.Export(context.Background(), e))
+		if file, e.After = step.Head+file+step.Rows, step.Next; e.After == nil {
+			return file
+		}
+	}
 }
 
 func errOf[T any](_ T, err error) error { return err }

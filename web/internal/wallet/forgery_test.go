@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -125,7 +124,7 @@ func TestARetiredCommitteesKeysCannotRenameAnAccountAtATillThatKnowsOfTheHandove
 	r.Grant.Result.Standing.Name = "The Bakery"
 	forgeAccount(n, r, tom)
 	stall.take(device.FormatReceipt(r), request)
-	require.Empty(t, fixture.Must(stall.history.Names())[tom.Wallet.account().String()])
+	require.Empty(t, stall.own.NameOf(tom.Wallet.account()))
 }
 
 // forgeAccount has its committee's keys sign a receipt's grant again, for another member's account.
@@ -153,9 +152,9 @@ func TestATrueGrantDoesNotVouchForTheNameInAForgedOneThatWasShownFirst(t *testin
 	r.Payment.Sign(n.Founding.Ledger, mallory.device.Identity().Key)
 	forgeAccount(n, r, mallory)
 	for _, text := range []string{forged, device.FormatReceipt(r)} {
-		fixture.Must(client.ReceiveUnder(device.Ticket{1}, stall.device, stall.history, fixture.Must(device.ParseReceipt(text)), "", 0))
+		fixture.Must(stall.Receive(t.Context(), Receiving{Text: text}))
 	}
-	require.Empty(t, fixture.Must(stall.history.Names())[tom.Wallet.account().String()])
+	require.Empty(t, stall.own.NameOf(tom.Wallet.account()))
 }
 
 // cardFor returns a request to pay a phone's account, under a name that three keys of the first committee have signed.
@@ -200,7 +199,7 @@ func TestANameFromACardIsNotKeptOnceItsCommitteeIsKnownToHaveRetired(t *testing.
 	typed := func(to *phone) string { return payer.scan(&Request{Text: to.Wallet.account().String()}).Name }
 	paid := payer.scan(tom.ask("5"))
 	fixture.Must(payer.Pay(t.Context(), paid))
-	require.Equal(t, paid.Name, fixture.Must(payer.gather(sieve{}))[0].Name)
+	require.Equal(t, paid.Name, everyPayment(payer.Wallet)[0].Name)
 	n.HandOver()
 	require.Equal(t, "The Bakery", payer.scan(cardFor(n, mallory, "The Bakery")).Name, "it has not heard of the handover")
 	payer.sync()

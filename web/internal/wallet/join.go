@@ -16,6 +16,9 @@ const invitationPrefix = "#invited/"
 
 const wordsAskedBack = 3
 
+// IsSheet refuses a recovery sheet that was given as an invitation.
+const IsSheet protocol.Code = "is_sheet"
+
 // RecoveryList names the storage of the account's recovery key, which the wallet has only until it has joined and the
 // key is on paper. That storage should leave no old copy behind, or a thief or the staff at a till could take the account.
 const RecoveryList = "recovery"
@@ -29,33 +32,54 @@ type Key struct {
 
 func (k Key) parse() (protocol.RecoveryKey, error) {
 	key, err := protocol.ParseRecoveryKey(k.Key[strings.LastIndex(k.Key, "/")+1:])
-	if err != nil || key.Account == protocol.Reserve {
-		return key, protocol.Errorf(protocol.BadRecoveryKey, "this is not an account's recovery key")
+	if err == nil && key.Account == protocol.Reserve {
+		err = protocol.Errorf(protocol.BadRecoveryKey, "this is not an account's recovery key")
 	}
-	return key, nil
+	return key, err
+}
+
+// A CheckedKey is a key, with what the committee says of it.
+type CheckedKey struct {
+	Key
+	// Devices are DevicesOf a recovery key, or nil if there was no answer.
+	Devices []protocol.DeviceView `json:"devices"`
 }
 
 // ReadKey checks what was scanned, before the member is asked anything more. An invitation's words look
 // like a sheet's, so it asks the committee which this is: a recovery key can read its account, an open invitation
 // is refused as no recovery key, and any other is not allowed.
-func (w *Wallet) ReadKey(ctx context.Context, k Key) (Key, error) {
+func (w *Wallet) ReadKey(ctx context.Context, k Key) (CheckedKey, error) {
 	key, err := k.parse()
 	if err != nil || strings.Contains(k.Key, invitationPrefix) {
-		return Key{Key: key.Text(), Invited: true}, err
+		return CheckedKey{Key: Key{Key: key.Text(), Invited: true}}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, client.FetchTimeout)
 	defer cancel()
-	switch _, err := w.DevicesOf(ctx, k); protocol.CodeOf(err) {
+	devices, err := w.DevicesOf(ctx, k)
+	switch protocol.CodeOf(err) {
 	case protocol.NotAllowed:
-		return Key{}, err
+		return CheckedKey{}, err
 	case protocol.BadRecoveryKey:
 		k.Invited = true
 	case protocol.OK:
-		if k.Invited { // Somebody who accepted it first may have made it the recovery key.
-			return Key{}, protocol.Errorf(client.InvitationVoid, "these words are no open invitation; if a steward sent them, ask for another")
+		if k.Invited {
+			return CheckedKey{}, errIsSheet
 		}
 	}
-	return Key{Key: key.Text(), Invited: k.Invited}, nil // with no answer, the member's choice stands
+	return CheckedKey{Key{Key: key.Text(), Invited: k.Invited}, devices}, nil // with no answer, the member's choice stands
+}
+
+// errIsSheet is a refusal because the member must say where the words came from. Somebody who accepted an invitation
+// first may have made that the recovery key.
+var errIsSheet = protocol.Errorf(IsSheet, "%v", client.ErrRecoveryKey)
+
+// accept is Client.Accept, with a code of its own for a recovery sheet.
+func (w *Wallet) accept(ctx context.Context, c *client.Client, as client.NewDevice, invitation, key protocol.RecoveryKey) error {
+	err := c.Accept(ctx, w.device, as, invitation, key)
+	if err == client.ErrRecoveryKey {
+		return errIsSheet
+	}
+	return err
 }
 
 // joining is saved before any of it is sent, so that a crash at any step loses no key.
@@ -123,7 +147,7 @@ func (w *Wallet) finishJoining(ctx context.Context, c *client.Client, plan joini
 		})
 	}
 	code := protocol.CodeOf(err)
-	refused := code == protocol.NotAllowed || code == client.InvitationVoid || code == protocol.UnknownAccount || code == protocol.TooManyDevices || code == protocol.TooManyEnrolments || code == protocol.UnknownDevice
+	refused := code == protocol.NotAllowed || code == client.InvitationVoid || code == IsSheet || code == protocol.UnknownAccount || code == protocol.TooManyDevices || code == protocol.TooManyEnrolments || code == protocol.UnknownDevice
 	if saveErr := w.notebook.Set(func(b *notebook) {
 		switch {
 		case b.Joining == nil: // another tab has finished
@@ -152,7 +176,7 @@ func (w *Wallet) enrol(ctx context.Context, c *client.Client, plan joining) erro
 		return c.Enrol(ctx, w.device, key.Account, plan.Device, key.Private())
 	}
 	invitation, _ := plan.Invitation.parse() // Join has checked it
-	return c.Accept(ctx, w.device, plan.Device, invitation, key)
+	return w.accept(ctx, c, plan.Device, invitation, key)
 }
 
 // CheckInvitation asks whether an invitation is open and for this wallet's account, before the member is offered a new sheet.
@@ -164,6 +188,8 @@ func (w *Wallet) CheckInvitation(ctx context.Context, k Key) (None, error) {
 	account, err := w.readAccount(ctx)
 	if err == nil && account.Recovery != invitation.Public() {
 		err = protocol.Errorf(client.InvitationVoid, "the invitation has been used, or is for another account")
+	} else if err == nil && !account.Invited {
+		err = errIsSheet
 	}
 	return None{}, err
 }
@@ -192,7 +218,7 @@ func (w *Wallet) NewSheet(ctx context.Context, k Key) (None, error) {
 		if _, err := w.refresh(ctx, c, SyncWish{}); protocol.CodeOf(err) == device.Stranded || protocol.CodeOf(err) == protocol.Unavailable {
 			return err
 		}
-		return c.Accept(ctx, w.device, client.NewDevice{Online: status.Online}, invitation, key)
+		return w.accept(ctx, c, client.NewDevice{Online: status.Online}, invitation, key)
 	})
 }
 
@@ -201,19 +227,13 @@ func (w *Wallet) NewSheet(ctx context.Context, k Key) (None, error) {
 func (w *Wallet) Rejoin(ctx context.Context, k Key) (None, error) {
 	key, err := k.parse()
 	status, statusErr := w.device.Status()
-	heard, heardErr := w.history.Heard()
+	as, asErr := client.AsBefore(w.device)
 	book, bookErr := w.notebook.Read()
-	if err := cmp.Or(err, statusErr, heardErr, bookErr); err != nil {
+	if err := cmp.Or(err, statusErr, asErr, bookErr); err != nil {
 		return None{}, err
 	}
 	if !status.Dropped || book.Retired || key.Account != status.Account {
 		return None{}, protocol.Errorf(protocol.NotAllowed, "only a dropped wallet is added again, with the sheet of the account that has its number")
-	}
-	// A till for staff must not come back able to pay, and one that has neither paid nor read its account may be such a till.
-	as := client.NewDevice{Online: status.Online, ReceiveOnly: status.Saved == 0}
-	if heard.Account != nil {
-		self, _ := client.DeviceIn(heard.Account, status.Device)
-		as.Name, as.ReceiveOnly = self.Name, self.ReceiveOnly
 	}
 	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
 		return c.Enrol(ctx, w.device, key.Account, as, key.Private())
@@ -242,7 +262,7 @@ func (w *Wallet) hasRecoveryKey() bool {
 
 // RecoveryPublicKey returns the account's, as of the last sync. It is zero while the account has only an invitation, which a steward has seen.
 func (w *Wallet) RecoveryPublicKey() (protocol.PublicKey, error) {
-	heard, err := w.history.Heard()
+	heard, err := w.device.LastHeard()
 	if err != nil || heard.Account == nil {
 		return protocol.PublicKey{}, cmp.Or(err, protocol.Errorf(protocol.Unavailable, "the wallet has not read its account yet"))
 	}

@@ -39,10 +39,10 @@ func TestTheWordsOfAnInvitationThatWasUsedDoNotJoinAnAccount(t *testing.T) {
 	phone := n.open(map[string]*device.Memory{})
 	key, err := phone.ReadKey(t.Context(), Key{Key: invitation.Text(), Invited: true})
 	if err != nil {
-		fixture.WantCode(t, err, client.InvitationVoid)
+		fixture.WantCode(t, err, IsSheet)
 		return
 	}
-	fixture.Must(phone.Join(t.Context(), Joining{Key: key}))
+	fixture.Must(phone.Join(t.Context(), Joining{Key: key.Key}))
 	if _, err := phone.Sync(t.Context(), SyncWish{}); err == nil && phone.id() != 0 && n.Account(invitation.Account).Recovery == invitation.Public() {
 		t.Fatal("the member has joined with no warning, and the key that the steward has is the account's recovery key")
 	}

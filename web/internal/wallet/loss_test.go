@@ -10,7 +10,6 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -21,8 +20,15 @@ func (n town) named(name string, key protocol.RecoveryKey) Key {
 	return Key{Key: key.Text()}
 }
 
-// loseAna has Ana and Tom pay Pat, and then loses Ana in an accepted loss. Zed gets her number. Pat and Tom have not heard of it.
+// loseAna has Ana and Tom pay Pat, and then loses Ana in an accepted loss. Zed gets her number, as he would under version 1
+// of the rules. Pat and Tom have not heard of it.
 func loseAna(t *testing.T) (pat, tom, zed *phone, printed, typed *Request) {
+	pat, tom, _, zed, printed, typed = loseAnaUnder(t, nil)
+	require.Equal(t, typed.Text, zed.Wallet.account().String())
+	return pat, tom, zed, printed, typed
+}
+
+func loseAnaUnder(t *testing.T, plan *protocol.Plan) (pat, tom, ana, zed *phone, printed, typed *Request) {
 	live, backup, ctx := newTown(t), newTown(t), t.Context()
 	var kept []*phone
 	for _, name := range []string{"Pat", "Tom"} { // these two are in the backup
@@ -33,7 +39,7 @@ func loseAna(t *testing.T) (pat, tom, zed *phone, printed, typed *Request) {
 		backup.Order(protocol.Action{Kind: protocol.AddDevice, Account: p.Wallet.account(), Key: protocol.PublicKeyOf(p.device.Identity().Key)})
 		kept = append(kept, p)
 	}
-	pat, tom, ana := kept[0], kept[1], live.join(live.named("Ana", protocol.NewRecoveryKey(0)))
+	pat, tom, ana = kept[0], kept[1], live.join(live.named("Ana", protocol.NewRecoveryKey(0)))
 	for _, payer := range []*phone{tom, ana} {
 		pat.take(payer.pay(pat.ask("1"), 0), nil)
 		fixture.Must(pat.Rename(ctx, Naming{payer.Wallet.account(), "My friend"}))
@@ -44,12 +50,11 @@ func loseAna(t *testing.T) (pat, tom, zed *phone, printed, typed *Request) {
 	backup.Pass(live.Now().Sub(backup.Now()) + time.Minute)
 	next := backup.Roster().Committee().Next()
 	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
-	backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}, Plan: plan})
 	backup.Pass(time.Second)
 	pat, tom = backup.open(pat.lists), backup.open(tom.lists)
 	zed = backup.join(backup.named("Zed", protocol.NewRecoveryKey(0)))
-	require.Equal(t, ana.Wallet.account(), zed.Wallet.account())
-	return pat, tom, zed, printed, typed
+	return pat, tom, backup.open(ana.lists), zed, printed, typed
 }
 
 func TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber(t *testing.T) {
@@ -79,29 +84,30 @@ func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnANewerRequest(t *testing.T)
 }
 
 func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnATypedNumber(t *testing.T) {
-	if knownbug.Shown(t, 903, "shows Ana's name") {
-		return
-	}
-	pat, _, zed, printed, _ := loseAna(t)
-	if pat.scan(printed).Name == "Ana" {
-		t.Error("a code with Zed's number shows Ana's name")
-	}
-	if draft := fixture.Must(pat.Draft(t.Context(), Typed{Account: zed.Wallet.account().String(), Amount: "2"})); draft.Name == "Ana" {
-		t.Error("Zed's typed number shows Ana's name")
-	}
+	pat, _, _, zed, printed, _ := loseAnaUnder(t, new(protocol.Plan))
+	require.NotEqual(t, zed.Wallet.account(), pat.scan(printed).Account, "a code with Zed's number shows Ana's name")
+	require.Empty(t, fixture.Must(pat.Draft(t.Context(), Typed{Account: zed.Wallet.account().String(), Amount: "2"})).Name)
 }
 
 func TestAPaymentThatIsMeantForALostMemberDoesNotReachTheNewcomer(t *testing.T) {
-	if knownbug.Shown(t, 903, "Zed has the money") {
-		return
-	}
-	pat, _, zed, printed, _ := loseAna(t)
+	pat, _, ana, zed, printed, _ := loseAnaUnder(t, new(protocol.Plan))
 	pat.pay(printed, 0)
 	pat.sync()
-	zed.sync()
-	if zed.view().Funds.Balance != 0 {
-		t.Error("Zed has the money")
+	require.Zero(t, zed.sync().Funds.Balance, "Zed has the money")
+
+	// The stewards open her account again. Her wallet gets its number back, though another device was added first.
+	sheet := protocol.NewRecoveryKey(ana.Wallet.account())
+	pat.Order(protocol.Action{Kind: protocol.ReopenAccount, Account: sheet.Account, Name: "Ana", Amount: 500_00, Key: sheet.Public()})
+	ana.wantStranded()
+	ana.join(Key{Key: sheet.Text()})
+	for range 2 {
+		fixture.Must(ana.Rejoin(t.Context(), Key{Key: sheet.Text()}))
 	}
+	ana.sync()
+	view := ana.sync()
+	require.Equal(t, protocol.OK, view.Stopped)
+	require.Positive(t, view.Remaining)
+	require.EqualValues(t, 5_00-1_00, view.Balance, "what was held for her, less what she had paid Pat")
 }
 
 func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer(t *testing.T) {
@@ -110,7 +116,7 @@ func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer(t *te
 	id := fixture.Must(pat.Pay(t.Context(), pat.scan(zed.ask("5")))).ID
 	view := pat.view()
 	listed := view.Payments[slices.IndexFunc(view.Payments, func(p *Payment) bool { return p.ID == id })]
-	for where, p := range map[string]*Payment{"the payment just made": fixture.Must(pat.Payment(t.Context(), Lookup{id})), "the list of payments": listed} {
+	for where, p := range map[string]*Payment{"the payment just made": fixture.Must(pat.Payment(t.Context(), Lookup{id})).Payment, "the list of payments": listed} {
 		if p.Name == "Ana" {
 			t.Errorf("%s shows Ana's name", where)
 		}

@@ -2,16 +2,16 @@ package wallet
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A notebook is what the wallet knows beside its device and its history.
+// A notebook is what the wallet knows beside its device.
 type notebook struct {
 	Joining *joining `json:"joining,omitzero"`
 	// Sheet says that the account has a new recovery key, which the member must put on paper.
@@ -30,12 +30,14 @@ type notebook struct {
 // bookToShow returns the notebook without the nicknames of numbers that an accepted loss may have given to other members.
 func (w *Wallet) bookToShow() (notebook, error) {
 	book, err := w.notebook.Read()
-	if roster := w.device.Roster(); roster.LossAcceptedSince(0) || len(book.Strangers) > 0 {
-		names, _ := w.history.Names() // without them, no such nickname is shown
-		book.Names = maps.Clone(book.Names)
-		maps.DeleteFunc(book.Names, func(account protocol.AccountID, _ string) bool {
-			return slices.Contains(book.Strangers, account) || !names.Unchanged(account, roster, book.NamedIn[account])
+	if book.Names = maps.Clone(book.Names); len(book.Names) > 0 && w.device.Roster().LossAcceptedSince(0) {
+		book.Names, _ = device.FromTable(w.device, func(t *sales.Table) map[protocol.AccountID]string { // if that fails, none is shown
+			maps.DeleteFunc(book.Names, func(account protocol.AccountID, _ string) bool { return !t.Unchanged(account, book.NamedIn[account]) })
+			return book.Names
 		})
+	}
+	for _, account := range book.Strangers {
+		delete(book.Names, account)
 	}
 	return book, err
 }
@@ -54,32 +56,22 @@ func (w *Wallet) keepStranger(d Draft) error {
 	return w.notebook.Set(func(b *notebook) { b.Strangers = append(b.Strangers, d.Account) })
 }
 
-// noteKey names the note of a payee's request. Anyone can copy a reference, so only the wallet's own stand alone.
-func noteKey(own, payee protocol.AccountID, ref string) string {
-	if ref = device.FirstRef(ref); ref == "" || payee == own {
-		return ref
+// hideStrangers takes the strangers' names off some payments.
+func (b notebook) hideStrangers(payments ...*Payment) {
+	for _, p := range payments {
+		if slices.Contains(b.Strangers, p.Other) {
+			p.Name = ""
+		}
 	}
-	return payee.String() + "\n" + ref // no reference has a line break
 }
 
-// keepNote keeps what a request was for, under its noteKey. The ledger has only the request's reference.
-func (w *Wallet) keepNote(key, text string) error {
-	if key == "" || text == "" {
-		return nil
+// nickname is the member's own name for the other side of a payment.
+func (b notebook) nickname(p *Payment) string {
+	if p.Unproven {
+		return ""
 	}
-	return w.unlessDamage(w.notes.Set(key, text))
+	return b.Names[p.Other]
 }
-
-// unlessDamage lets the wallet go on without a list of notes or dates, and say so. It may hold payments that nobody else knows of.
-func (w *Wallet) unlessDamage(err error) error {
-	if errors.Is(err, device.ErrCorrupt) {
-		w.device.NoteUnreadable()
-		return nil
-	}
-	return err
-}
-
-func last[T any](list []T, n int) []T { return list[max(0, len(list)-n):] }
 
 // A Naming gives a name to another member's account. An empty one removes it.
 type Naming struct {

@@ -3,10 +3,11 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"slices"
+	"crypto/rand"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -27,12 +28,14 @@ type Draft struct {
 	// Of a request that may be paid in part already: how much is known to be, and the most that is left.
 	Earlier protocol.Amount `json:"earlier,omitzero"`
 	Most    protocol.Amount `json:"most,omitzero"`
+	// Attempt is the page's name for the payment, so that pressing its button again cannot pay twice.
+	Attempt string `json:"attempt,omitzero"`
 }
 
 func (d Draft) bill() device.Bill {
 	bill := device.Bill{To: d.Account, Amount: d.Amount, Ref: d.Reference, Refund: d.Refund, Committees: d.Committees, Single: d.Reference != "", Made: d.Made, Terms: d.Terms}
 	if bill.Ref == "" {
-		bill.Ref = client.WithTill(d.Note, d.Till)
+		bill.Ref = member.WithTill(d.Note, d.Till)
 	}
 	return bill
 }
@@ -45,16 +48,13 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if account, err := protocol.ParseAccount(s.Text); err == nil {
 		return w.named(Draft{Account: account}), w.checkPayee(account)
 	}
-	r, err := client.ReadRequest(w.device, s.Text)
+	r, err := w.own.Read(s.Text)
 	if err != nil {
 		return Draft{}, err
 	}
-	// Retired keys could name anyone anything, so their card names only the request that it is on. And a name changes only after an accepted loss.
-	roster := w.device.Roster() // first, so that it is no newer than the card's
-	name, _ := w.device.LastingPayeeName(s.Text)
-	_ = w.history.KeepCardName(r.To, name, roster) // failing to is no reason not to pay
-	draft := Draft{Account: r.To, Name: r.Name, Amount: r.Amount, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
-	draft.Stranger = r.Name == "" && w.device.IsBehind(s.Text)
+	w.own.KeepPayee(s.Text, r.To)
+	draft := Draft{Account: r.To, Name: r.Payee, Amount: r.Amount, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
+	draft.Stranger = r.Payee == "" && w.device.IsBehind(s.Text)
 	if r.Single {
 		draft.Reference = r.Ref
 	}
@@ -88,7 +88,7 @@ func (w *Wallet) Draft(_ context.Context, typed Typed) (d Draft, err error) {
 	} else if d.Account != typed.Draft.Account {
 		d.Name, d.Stranger = "", false
 	}
-	if d.Amount, err = parseAmount(typed.Amount); err != nil {
+	if d.Amount, err = protocol.ParseAmount(typed.Amount); err != nil {
 		return d, err
 	}
 	if typed.Note != "" {
@@ -109,11 +109,9 @@ func (w *Wallet) DraftRefund(ctx context.Context, r Refunding) (Draft, error) {
 	if err != nil {
 		return Draft{}, err
 	}
-	d, err := w.Draft(ctx, Typed{Draft: Draft{Refund: original.spend(), Made: original.earliest()}, Account: original.Other.String(), Amount: r.Amount})
-	if err == nil && original.NoRefund != protocol.OK {
-		return d, protocol.Errorf(original.NoRefund, "this device cannot refund that payment")
-	} else if err == nil && d.Amount > original.Refundable {
-		return d, protocol.Errorf(device.OverRefund, "only %s is left to refund", original.Refundable)
+	d, err := w.Draft(ctx, Typed{Draft: Draft{Refund: original.Spend}, Account: original.Other.String(), Amount: r.Amount})
+	if err == nil {
+		_, err = w.own.DraftRefund(original.Spend, d.Amount)
 	}
 	return d, err
 }
@@ -129,11 +127,11 @@ type Gap struct {
 // Prepare looks for the credit that a payment lacks, before the member is asked to confirm it. It moves none.
 func (w *Wallet) Prepare(ctx context.Context, d Draft) (Gap, error) {
 	status, statusErr := w.device.Status()
-	heard, err := w.history.Heard()
+	heard, _ := w.device.LastHeard() // no payment fails for want of it
 	view, unread := w.readAccount(ctx)
 	view = cmp.Or(view, heard.Account) // with no signal, the last view will do
 	gap := client.GapOf(status, view, d.Amount, w.config.Now())
-	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, view)}, cmp.Or(statusErr, err, device.Stop(status.Stopped))
+	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, view)}, cmp.Or(statusErr, device.Stop(status.Stopped))
 }
 
 // Paid is a payment that is saved, with all that the page needs to show it if the storage fails next.
@@ -150,23 +148,17 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (Paid, error) {
 	ctx, callOff := context.WithCancel(ctx)
 	defer callOff()
 	w.paying.Store(&callOff)
-	// The note goes first: an error after the spend would invite paying twice.
-	if err := cmp.Or(w.keepNote(noteKey(w.account(), d.Account, d.Reference), d.Note), w.keepStranger(d)); err != nil {
+	if err := w.keepStranger(d); err != nil { // first, since an error after the spend would invite paying twice
 		return Paid{}, err
 	}
-	var paid device.Paid
-	bill := d.bill()
-	bill.Wanted = ctx // the job's own context may have timed out, and then hides that it was called off
+	var paid member.Paid
+	draft, name := member.Draft{Bill: d.bill(), Note: d.Note}, device.Name{Text: cmp.Or(d.Attempt, rand.Text()), Brief: true}
+	draft.Wanted = ctx // the job's own context may have timed out, and then hides that it was called off
 	err := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
-		paid, _, err = c.Pay(ctx, w.device, bill)
+		paid, err = w.own.Pay(ctx, c, name, draft)
 		return err
 	})
-	if err != nil {
-		return Paid{}, err
-	}
-	w.keepReceipt(paid.Seq, paid.Receipt)
-	id := spendName(protocol.SpendID{Device: w.device.Identity().Device, Seq: paid.Seq})
-	return Paid{id, paid.Seq, paid.Receipt, paid.Owed, paid.Remaining}, nil
+	return Paid{paid.ID, paid.Seq, paid.Receipt, paid.Owed, paid.Remaining}, err
 }
 
 // CallOff stops a payment that is still waiting, for credit or for another tab, so that it is not made later.
@@ -177,43 +169,16 @@ func (w *Wallet) CallOff(context.Context, None) (None, error) {
 	return None{}, nil
 }
 
-// receipts are the last few that the wallet has shown. A device cannot make the receipt of a
-// confirmed spend, but a payer with signal may be standing before a payee with none.
-type receipts struct {
-	List []receipt `json:"list"`
-}
-
-type receipt struct {
-	Seq  uint64 `json:"seq"`
-	Text string `json:"text"`
-}
-
-const keptReceipts = 5
-
-func (r receipts) find(seq uint64) string {
-	if i := slices.IndexFunc(r.List, func(r receipt) bool { return r.Seq == seq }); i >= 0 {
-		return r.List[i].Text
-	}
-	return ""
-}
-
-// keepReceipt may fail unnoticed: the spend is saved, and Receipt can make its receipt again.
-func (w *Wallet) keepReceipt(seq uint64, text string) {
-	_ = w.receipts.Set(func(r *receipts) { r.List = last(append(r.List, receipt{seq, text}), keptReceipts) })
-}
-
 // A Made names a spend of this device by its sequence number.
 type Made struct{ Seq uint64 }
 
 // Receipt returns the text that the payee scans.
 func (w *Wallet) Receipt(_ context.Context, m Made) (string, error) {
-	kept, err := w.receipts.Read()
-	if text := kept.find(m.Seq); text != "" || err != nil {
-		return text, err
-	}
-	text, err := w.device.Receipt(m.Seq)
-	if err == nil {
-		w.keepReceipt(m.Seq, text)
+	text, err := w.own.Receipt(m.Seq)
+	if err != nil {
+		if old := w.oldReceipt(m.Seq); old != "" {
+			return old, nil
+		}
 	}
 	return text, err
 }

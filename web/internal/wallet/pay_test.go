@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -127,7 +129,7 @@ func TestABillInPartsIsNotOverpaidAndWhatIsOwedStaysInBothHistories(t *testing.T
 	stall := n.member()
 	whole := new(fixture.Must(stall.Request(t.Context(), Asking{Amount: "100", Note: "flour"})))
 	parts := stall.take(main.pay(whole, 10_00), whole).Parts
-	require.Equal(t, device.Tally{Asked: 100_00, Paid: 10_00, Parts: 1, Due: 90_00}, parts.Tally)
+	require.Equal(t, sales.Tally{Asked: 100_00, Paid: 10_00, Parts: 1, Due: 90_00}, parts.Tally)
 	require.EqualValues(t, 90_00, main.scan(&parts.Next).Amount)
 	n.Pass(time.Hour)
 	unheard := tablet.scan(whole)
@@ -146,7 +148,7 @@ func TestABillInPartsIsNotOverpaidAndWhatIsOwedStaysInBothHistories(t *testing.T
 	require.EqualValues(t, 90_00, stall.sync().Payments[0].Owed)
 
 	parts = stall.take(main.pay(&parts.Next, 90_00), nil).Parts
-	require.Equal(t, device.Tally{Asked: 100_00, Paid: 100_00, Parts: 2}, parts.Tally)
+	require.Equal(t, sales.Tally{Asked: 100_00, Paid: 100_00, Parts: 2}, parts.Tally)
 	for _, p := range append(stall.view().Payments, main.view().Payments...) {
 		require.Zero(t, p.Owed)
 	}
@@ -169,7 +171,7 @@ func TestATillSaysWhenAReceiptIsNotWhatItAskedFor(t *testing.T) {
 		require.True(t, !got.Unasked && got.Parts == nil)
 	}
 	got := stall.take(payer.pay(bill, 6_00), bill)
-	require.Equal(t, device.Tally{Asked: 5_00, Paid: 6_00, Parts: 1}, got.Parts.Tally)
+	require.Equal(t, sales.Tally{Asked: 5_00, Paid: 6_00, Parts: 1}, got.Parts.Tally)
 }
 
 func TestAPayerCannotLowerABillByRewritingItsReference(t *testing.T) {
@@ -212,7 +214,7 @@ func TestAPendingReceiptIsNeitherArrivingNorRefundable(t *testing.T) {
 	require.Equal(t, device.WrongTill, otherTill.take(n.member().pay(till.ask("100"), 0), nil).Pending)
 	v := otherTill.view()
 	require.Zero(t, v.Arriving)
-	require.Zero(t, v.Payments[0].Refundable)
+	require.Zero(t, fixture.Must(otherTill.Payment(t.Context(), Lookup{v.Payments[0].ID})).Refundable)
 }
 
 func TestOnlyThePayeesRefundCallsABillOff(t *testing.T) {
@@ -264,7 +266,7 @@ func TestAReceiptThatWasDatedAheadIsNotNewWhenItsDateComes(t *testing.T) {
 	ahead := &phone{Wallet: fixture.Must(Open(config)), town: n}
 	fare := fixture.Must(till.Request(t.Context(), Asking{Amount: "20", Standing: true}))
 	receipt := ahead.pay(&fare, 0)
-	for range 2 * recent { // the device itself sees only the newest lines
+	for range 2 * client.NewestLines { // the device itself sees only the newest lines
 		fixture.Must(ahead.device.Spend(device.Bill{To: till.Wallet.account(), Amount: 1}))
 	}
 	ahead.sync()
@@ -281,12 +283,12 @@ func TestAPaidBillIsNotOwedAgainWhenItsLastPartScrollsAway(t *testing.T) {
 	whole := stall.ask("10")
 	tablet.pay(&stall.take(main.pay(whole, 6_00), whole).Parts.Next, 0)
 	tablet.sync() // the last part is confirmed first
-	for range recent - 1 {
+	for range client.NewestLines - 1 {
 		fixture.Must(main.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1}))
 	}
 	main.sync()
 	fixture.Must(main.FillHistory(t.Context(), None{}))
-	for _, p := range fixture.Must(main.gather(sieve{})) {
+	for _, p := range everyPayment(main.Wallet) {
 		require.Zero(t, p.Owed)
 	}
 }

@@ -10,7 +10,9 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -34,10 +36,10 @@ func TestAReceiptThatAnswersNoSingleRequestIsGoodAtOneTillOnly(t *testing.T) {
 		office.sync()
 	}
 	for _, p := range gate.view().Payments {
-		require.NotContains(t, p.Note, client.WithTill("", gate.id()))
+		require.NotContains(t, p.Note, member.WithTill("", gate.id()))
 	}
 
-	_, till := client.SplitTill("4 pies @50")
+	_, till := sales.SplitTill("4 pies @50")
 	require.Zero(t, till)
 
 	// A receipt that is only beyond the terms turns good once it is confirmed, so that must not be the reason given.
@@ -82,7 +84,7 @@ func TestATillDoubtsAReceiptThatItKnowsWasRefunded(t *testing.T) {
 			ada.sync()
 			office.sync()
 			gate.sync()
-			if id := spendName(protocol.SpendID{Device: ada.id(), Seq: 1}); by == "another device" {
+			if id := fmt.Sprintf("%d:1", ada.id()); by == "another device" {
 				// No wallet would, since the payment is the gate's to refund.
 				unchecked := fixture.Must(device.Open(office.lists["device"].Clone(), device.Config{Roster: n.Founding, Now: n.Now, Light: true}))
 				fixture.Must(unchecked.Spend(device.Bill{To: ada.Wallet.account(), Amount: 3_00, Refund: protocol.SpendID{Device: ada.id(), Seq: 1}}))
@@ -112,7 +114,8 @@ func TestAMainDeviceThatKnowsItWasReplacedDoubtsAReceiptThatNamesNoDevice(t *tes
 	old := n.join(sheet)
 	fresh := n.join(sheet, old)
 	require.Equal(t, protocol.Lost, old.sync().Stopped)
-	n.Pass(day)
+	n.Pass(15 * day)
+	fresh.sync()
 	ada.sync() // or else the old one might have taken the receipt
 	receipt := ada.pay(&Request{Text: fresh.Wallet.account().String()}, 5_00)
 	require.Zero(t, fresh.take(receipt, nil).Pending)
@@ -151,7 +154,7 @@ func TestATillAsksForTheRestOfNoOtherTillsBill(t *testing.T) {
 	require.Nil(t, first.Parts, "the request for the rest would be good at both tills")
 
 	rest := fixture.Must(b.device.Collect(bill.Reference, 0))
-	require.True(t, b.device.IsTillOf(rest.Ref) && !a.device.IsTillOf(rest.Ref))
+	require.Equal(t, b.id(), sales.TillOf(rest.Ref))
 	require.NotContains(t, rest.Rest, bill.Reference)
 }
 
@@ -182,6 +185,6 @@ func TestTheTillsOwnPaymentLeavesABillOpen(t *testing.T) {
 	fixture.Must(main.device.Pay(fixture.Must(device.ParseInvoice(till.device.Roster().Ledger, part.Parts.Next.Text))))
 	main.sync()
 	till.sync()
-	want := []device.OpenBill{{To: till.Wallet.account(), Ref: bill.Reference, Due: 40_00}}
-	require.Equal(t, want, fixture.Must(till.device.AllOpenBills()))
+	want := []sales.OpenBill{{To: till.Wallet.account(), Ref: bill.Reference, Due: 40_00}}
+	require.Equal(t, want, till.openBills())
 }

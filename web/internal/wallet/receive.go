@@ -3,25 +3,18 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"encoding/json"
 	"io"
-	"net/url"
-	"slices"
 	"strings"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A Request asks for a payment.
-type Request struct {
-	Text      string          `json:"text"`
-	Amount    protocol.Amount `json:"amount"`
-	Reference string          `json:"reference"` // empty for a standing request
-	// BeyondTerms says that the till will need signal to call its payment good.
-	BeyondTerms bool `json:"beyondTerms,omitzero"`
-}
+type Request = member.Request
 
 // Asking is what the member typed. With no amount, the payer chooses.
 type Asking struct {
@@ -30,37 +23,14 @@ type Asking struct {
 }
 
 // Request makes the text that the payer scans.
-func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
+func (w *Wallet) Request(_ context.Context, a Asking) (_ Request, err error) {
+	ask := member.Asking{Note: a.Note, Standing: a.Standing}
 	if a.Amount != "" {
-		if r.Amount, err = parseAmount(a.Amount); err != nil {
-			return r, err
+		if ask.Amount, err = protocol.ParseAmount(a.Amount); err != nil {
+			return Request{}, err
 		}
 	}
-	till, err := w.device.Till()
-	if err != nil {
-		return r, err
-	}
-	r.BeyondTerms = till.Terms.Exceeded(r.Amount)
-	if r.Text, err = client.Invoice(w.device, r.Amount, a.Standing); err != nil {
-		return r, err
-	}
-	bill, err := device.ParseInvoice(w.config.Roster.Ledger, r.Text)
-	if err != nil {
-		return r, err
-	}
-	r.Reference = device.FirstRef(bill.Ref)
-	if err := w.keepNote(r.Reference, client.Tidy(a.Note)); err != nil {
-		return r, err
-	}
-	r.Text = withNote(r.Text, client.Tidy(a.Note))
-	return r, nil
-}
-
-func withNote(request, note string) string {
-	if note == "" {
-		return request
-	}
-	return request + "&" + client.NoteOption + "=" + url.QueryEscape(note)
+	return w.own.Request(ask)
 }
 
 // Receiving is a receipt, and the request that it should answer, if one was shown.
@@ -71,41 +41,62 @@ type Receiving struct {
 	Rest io.Reader `json:"-"`
 }
 
-// Received is a receipt that is kept, even if it is not what was asked for: the payer has paid it.
+func counterOf(shown *Request) sales.Counter {
+	r := cmp.Or(shown, new(Request))
+	return sales.Counter{Ref: r.Reference, Amount: r.Amount}
+}
+
+// Received is a member.Verdict, as the page reads it.
 type Received struct {
-	ID     string             `json:"id"`
-	Name   string             `json:"name,omitzero"` // the payer's, only if the committee attests it
-	Amount protocol.Amount    `json:"amount"`
-	From   protocol.AccountID `json:"from"`
-	Time   int64              `json:"time"` // milliseconds, on the payer's clock
-	// Pending is why it cannot be called good until the wallet has signal, if it cannot.
-	Pending protocol.Code `json:"pending,omitzero"`
-	// Unproven warns that it may be forged, so that no name must be shown for From.
-	Unproven bool `json:"unproven,omitzero"`
-	// Unasked warns that it answers another request, or is for another amount.
-	Unasked bool `json:"unasked"`
-	// Refund warns that it pays back an earlier payment, and is no sale.
-	Refund bool `json:"refund,omitzero"`
-	// Own warns that it is from the wallet's own account, and is no sale.
-	Own bool `json:"own,omitzero"`
-	// NeedsPayer warns that it may not settle until the payer has signal.
-	NeedsPayer bool `json:"needsPayer"`
-	// Waits warns that it is too long to be kept at once.
-	Waits protocol.Code `json:"waits,omitzero"`
-	Parts *Parts        `json:"parts,omitzero"`
-	// Again warns that it was kept before, and that its verdict may or may not have been shown. It must be counted once.
-	Again bool `json:"again,omitzero"`
-	// Ticket is for Told.
-	Ticket device.Ticket `json:"ticket"`
+	ID         string             `json:"id"`
+	Outcome    member.Outcome     `json:"outcome"`
+	Doubt      sales.Doubt        `json:"doubt,omitzero"`
+	Pending    protocol.Code      `json:"reason,omitzero"`
+	Name       string             `json:"name,omitzero"`
+	Amount     protocol.Amount    `json:"amount"`
+	Price      protocol.Amount    `json:"price,omitzero"`
+	From       protocol.AccountID `json:"from"`
+	Time       int64              `json:"time"` // milliseconds, on the payer's clock
+	Unproven   bool               `json:"unproven,omitzero"`
+	Unasked    bool               `json:"unasked"`
+	Refund     bool               `json:"refund,omitzero"`
+	Own        bool               `json:"own,omitzero"`
+	Confirmed  bool               `json:"confirmed,omitzero"`
+	NeedsPayer bool               `json:"needsPayer"`
+	Waits      protocol.Code      `json:"waits,omitzero"`
+	Parts      *Parts             `json:"parts,omitzero"`
+	Again      bool               `json:"again,omitzero"`
+	Bill       string             `json:"bill,omitzero"` // the reference of the single request that it answers
+	Ticket     Ticket             `json:"ticket"`
 }
 
 // Parts add up a request that is paid in more than one.
 type Parts struct {
-	device.Collected
-	Next Request `json:"next"` // for what is due
-	// Surplus warns that the bill was paid without this receipt.
-	Surplus bool `json:"surplus,omitzero"`
-	Claimed bool `json:"claimed,omitzero"` // as in device.Collected
+	sales.Tally
+	Next    Request `json:"next"`             // for what is due
+	Claimed bool    `json:"claimed,omitzero"` // as in sales.Collected
+}
+
+// A Ticket names a kept receipt. It goes to the page and back as text, since JavaScript would round a large number in it.
+type Ticket struct{ ticket sales.Ticket }
+
+func (t Ticket) MarshalText() ([]byte, error) { return json.Marshal(t.ticket) }
+
+func (t *Ticket) UnmarshalText(text []byte) error { return json.Unmarshal(text, &t.ticket) }
+
+func receivedOf(v member.Verdict) Received {
+	r := Received{
+		ID: v.ID, Outcome: v.Outcome, Doubt: v.Doubt, Pending: sales.OfPayer(v.Why), Name: v.Name, Amount: v.Amount, Price: v.Price, From: v.From, Time: v.Time * 1000,
+		Unproven: v.Anonymous(), Unasked: v.Unasked, Refund: v.Refund != protocol.SpendID{}, Own: v.Own, Confirmed: v.Progress == sales.Confirmed,
+		NeedsPayer: v.NeedsPayer, Waits: v.Waits, Again: v.Again, Ticket: Ticket{v.Ticket},
+	}
+	if v.Sum != nil {
+		r.Parts = &Parts{v.Sum.Tally, v.Sum.Next, v.Sum.Claimed}
+	}
+	if sales.NamesTill(v.Ref) && !r.Unasked && !r.Refund && !r.Own {
+		r.Bill = sales.FirstRef(v.Ref)
+	}
+	return r
 }
 
 // Receive checks a receipt and keeps it. It needs no network. Until Told is called, the same receipt gets its verdict Again.
@@ -113,103 +104,63 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	if !strings.HasPrefix(strings.ToLower(in.Text), device.ReceiptPrefix) && !strings.HasPrefix(in.Text, device.LaterPrefix) {
 		return Received{}, protocol.Errorf(NotAReceipt, "this is not a receipt")
 	}
-	asked := cmp.Or(in.Request, new(Request))
-	var r client.Received
-	var ticket device.Ticket
+	var v member.Verdict
 	receipt, err := w.device.ReadReceipt(io.MultiReader(strings.NewReader(in.Text), cmp.Or[io.Reader](in.Rest, strings.NewReader(""))))
 	if err == nil {
-		ticket = device.Ticket(protocol.HashOf(fmt.Appendf(nil, "receive %s %x", spendName(receipt.Payment.ID()), receipt.Payment.Key[:])))
-		r, err = client.ReceiveUnder(ticket, w.device, w.history, receipt, asked.Reference, asked.Amount)
+		v, err = w.own.Receive(receipt, counterOf(in.Request))
 	}
 	if err != nil {
-		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
+		return Received{}, protocol.Errorf(sales.OfPayer(protocol.CodeOf(err)), "%v", err)
 	}
-	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, Unproven: r.Unproven(), NeedsPayer: r.NeedsPayer, Waits: r.Waits}
-	received.Refund, received.Own, received.Again, received.Ticket = r.Refund != protocol.SpendID{}, r.Own, r.Again, ticket
-	if r.OtherTill && r.Why != device.Stranded {
-		received.Pending = device.WrongTill
+	return receivedOf(v), nil
+}
+
+// Reviewing is a verdict that is on the screen, and its request.
+type Reviewing struct {
+	Received
+	Request *Request
+}
+
+// Review returns the verdict that must take its place, or nil if it stands.
+func (w *Wallet) Review(_ context.Context, r Reviewing) (*Received, error) {
+	shown := member.OnScreen{Ticket: r.Ticket.ticket, Doubted: r.Doubt != "", Pending: cmp.Or(r.Parts, new(Parts)).Pending}
+	v, err := w.own.Review(shown, counterOf(r.Request))
+	if v == nil || err != nil {
+		return nil, err
 	}
-	if r.Why != device.WrongTill && !r.Again {
-		_ = w.keepDate(received.ID, received.Time) // the receipt is kept, and must not seem to have failed
-	}
-	if r.NeedsSum() {
-		if r = r.Showing(w.device); r.Why == device.NotAddedUp && received.Pending != device.WrongTill {
-			received.Pending = r.Why
-		}
-	}
-	if received.Unasked = r.Unasked; r.NeedsSum() {
-		notes, _ := w.notes.Get(r.Bill.Ref)
-		received.Parts = &Parts{*r.Bill, Request{Text: withNote(r.Bill.Rest, notes[r.Bill.Ref]), Amount: r.Bill.Due, Reference: r.Bill.Ref}, r.Surplus(), r.Bill.Claimed}
-	}
-	return received, nil
+	return new(receivedOf(*v)), nil
 }
 
 // Told notes that a receipt's verdict could be read, so that the receipt is a replay from now on.
-func (w *Wallet) Told(_ context.Context, ticket device.Ticket) (None, error) {
-	return None{}, w.device.Told(ticket)
+func (w *Wallet) Told(_ context.Context, t Ticket) (None, error) {
+	return None{}, w.own.Told(t.ticket)
 }
 
 // PaymentOf finds what the wallet knows of a receipt that it has had before. The start of its text is enough.
-func (w *Wallet) PaymentOf(ctx context.Context, s Scanned) (*Payment, error) {
+func (w *Wallet) PaymentOf(ctx context.Context, s Scanned) (member.Sale, error) {
 	spend := device.SpendIn(s.Text)
 	if spend == nil {
-		return nil, protocol.Errorf(NotAReceipt, "this is not a receipt")
+		return member.Sale{}, protocol.Errorf(NotAReceipt, "this is not a receipt")
 	}
-	for id := spendName(spend.ID()); ; id += "b" { // a forgery may have the same number
-		if p, err := w.Payment(ctx, Lookup{id}); err != nil || p.Incoming && p.Amount == spend.Entry.Amount && p.line.Time == spend.Entry.Time {
+	for row := (sales.Sale{Kind: protocol.MovedBySpend, SpendID: spend.ID()}); ; row.Alias++ { // a forgery may have the same number
+		if p, err := w.Payment(ctx, Lookup{row.ID()}); err != nil || p.Incoming && p.Amount == spend.Entry.Amount && p.PayersDate == spend.Entry.Time*1000 {
 			return p, err
 		}
 	}
 }
 
-// Sales are payments as the page was shown them.
-type Sales struct{ Payments []Sale }
-
-// A Sale is what tells one Payment from any other.
-type Sale struct {
-	ID         string
-	PayersDate int64
-	Request    string
+// Excess is how much too much a request's bill has brought, less its refunds.
+func (w *Wallet) Excess(_ context.Context, r Request) (protocol.Amount, error) {
+	bill, err := w.own.Bill(r)
+	return bill.Excess, err
 }
 
-// Known is what the wallet knew of some sales, from this tab or any other, when it counted them.
-type Known struct {
-	Counted bool     `json:"counted"` // one of them had been noticed already, or been in a sum
-	Taken   []string `json:"taken"`   // those whose receipts it has
+// Arrived returns nil unless the statement shows a request to be paid.
+func (w *Wallet) Arrived(_ context.Context, r Request) (*member.Noticed, error) {
+	return w.own.Arrived(r)
 }
 
-// Counted must succeed before the till calls sales good from the statement alone, so that their receipts do not count as new sales.
-// It must be called once for each verdict, since a second call finds them counted.
-func (w *Wallet) Counted(_ context.Context, s Sales) (Known, error) {
-	var sum device.Collected
-	for _, p := range s.Payments {
-		part := device.Received{Entry: protocol.Entry{Ref: p.Request, Time: p.PayersDate / 1000}}
-		if _, err := fmt.Sscanf(p.ID, "%d:%d", &part.Device, &part.Seq); err != nil {
-			return Known{}, err
-		}
-		if !w.isNow(p.PayersDate) { // it is confirmed already, so a right date needs no note
-			if err := w.keepDate(p.ID, p.PayersDate); err != nil {
-				return Known{}, err
-			}
-		}
-		sum.Unshown = append(sum.Unshown, part)
-	}
-	before, err := w.device.Count(&sum)
-	if err != nil {
-		return Known{}, err
-	}
-	receipts, err := w.device.Receipts() // only now, or another tab could take one as new in between
-	taken := []string{}
-	for _, part := range sum.Unshown {
-		if slices.ContainsFunc(receipts, func(r device.Received) bool { return r.SpendID == part.SpendID && r.Time == part.Time }) {
-			taken = append(taken, spendName(part.SpendID))
-		}
-	}
-	return Known{before, taken}, err
-}
-
-// PaidTowards adds up the good payments towards a request's bill, however old, less their refunds. It is the sum that a receipt would be judged by.
-func (w *Wallet) PaidTowards(_ context.Context, r Request) (protocol.Amount, error) {
-	sum, err := w.device.Collect(r.Reference, 0)
-	return sum.Paid, err
+// Counted must succeed before the till calls such a sale good, and be called once for each verdict. See member.Account.Notice.
+func (w *Wallet) Counted(_ context.Context, r Request) (*member.Noticed, error) {
+	return w.own.Notice(r)
 }

@@ -3,106 +3,78 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"math"
-	"slices"
-	"strings"
 
-	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A Search asks for the newest payments that have all of its words in their name, note, amount or account number.
-type Search struct {
-	Text  string
-	Limit int
-}
+// A Payment is one line of the member's history.
+type Payment = sales.Payment
 
-// Found is the answer to a Search.
-type Found struct {
-	Payments []*Payment `json:"payments"`
-	More     bool       `json:"more"`
-}
-
-// Search looks through the whole history. It needs no network.
-func (w *Wallet) Search(_ context.Context, s Search) (Found, error) {
+// Search takes one step of a search, which knows the member's nicknames too. It needs signal only once the cursor is Beyond.
+func (w *Wallet) Search(ctx context.Context, s member.Search) (member.Found, error) {
 	book, err := w.bookToShow()
 	if err != nil {
-		return Found{}, err
+		return member.Found{}, err
 	}
-	words := strings.Fields(protocol.Fold(pointed(s.Text)))
-	found, err := w.gather(sieve{enough: s.Limit + 1, newer: datedAfter, keeps: func(p *Payment) bool {
-		text := pointed(strings.Join([]string{p.Name, book.nickname(p), p.Note, p.Amount.String(), p.Other.String()}, " "))
-		return protocol.HasWords(text, words)
-	}})
-	return Found{found[:min(len(found), s.Limit)], len(found) > s.Limit}, err
+	return w.search(ctx, book, s)
 }
 
-// pointed lets "12,50" find 12.50.
-func pointed(text string) string { return strings.ReplaceAll(text, ",", ".") }
+func (w *Wallet) search(ctx context.Context, book notebook, s member.Search) (found member.Found, err error) {
+	step := func(ctx context.Context, c *client.Client) (err error) {
+		found, err = w.own.Sales(ctx, c, s)
+		return err
+	}
+	if s.Nickname = book.nickname; s.After != nil && s.After.Beyond {
+		err = w.online(ctx, patience, step)
+	} else {
+		err = step(ctx, nil)
+	}
+	book.hideStrangers(found.Payments...)
+	return found, err
+}
+
+// FetchNames asks for any names that the newest payments lack, and reports whether it had to.
+func (w *Wallet) FetchNames(ctx context.Context, _ None) (fetched bool, err error) {
+	err = w.online(ctx, patience, func(ctx context.Context, c *client.Client) (err error) {
+		fetched, err = w.own.FetchNames(ctx, c)
+		return err
+	})
+	return fetched, err
+}
 
 // A Lookup names one payment.
 type Lookup struct{ ID string }
 
-// Payment finds a payment, however old, and says how much of it has been refunded, and is left to refund.
-func (w *Wallet) Payment(_ context.Context, l Lookup) (*Payment, error) {
-	id := strings.TrimRight(l.ID, "b")
-	found, err := w.gather(sieve{enough: 1, keeps: func(p *Payment) bool { return p.ID == id }})
-	if err != nil {
-		return nil, err
+// Payment finds a payment that the device has, with what can be done about it.
+func (w *Wallet) Payment(_ context.Context, l Lookup) (member.Sale, error) {
+	book, bookErr := w.notebook.Read()
+	sale, err := w.own.Sale(l.ID)
+	if err := cmp.Or(bookErr, err); err != nil {
+		return member.Sale{}, err
 	}
-	i := slices.IndexFunc(found, func(p *Payment) bool { return p.ID == l.ID })
-	if i < 0 {
-		return nil, protocol.Errorf(device.NoReceipt, "the wallet knows of no payment %s", l.ID)
+	book.hideStrangers(sale.Payment)
+	if own := sale.Spend.Device == w.device.Identity().Device; own && sale.Receipt == 0 && sale.Status == sales.Confirmed && w.oldReceipt(sale.Spend.Seq) != "" {
+		sale.Receipt = sale.Spend.Seq
 	}
-	p := found[i]
-	if p.Incoming && p.Kind == protocol.MovedBySpend && (p.Status == device.Saved || p.Status == device.Confirmed) {
-		refunds, err := w.device.Refunds(p.spend(), p.earliest().Add(-device.ShowWithin).Std().Unix()) // nothing is offered after an error
-		p.Refunded, p.Refundable = refunds.Paid, refunds.Rest.Amount
-		if why := protocol.CodeOf(err); why == device.NotItsRefund || why == device.HistoryLacks {
-			p.NoRefund = why
-		}
-		if p.Request != "" {
-			bill, _ := w.device.BillOf(p.Request) // the payment stands without it
-			p.Excess = bill.Excess
-		}
-	}
-	return p, nil
+	return sale, nil
 }
 
 // A Day runs between two times, in milliseconds. The page knows the member's midnight.
 type Day struct{ From, To int64 }
 
-// Takings are the sales that all of the account's devices had confirmed in a day, and those that this one has receipts for.
+// Takings are a day's totals.
 type Takings struct {
-	Total     protocol.Amount `json:"total"` // Confirmed and Waiting, less Refunded
-	Confirmed protocol.Amount `json:"confirmed"`
-	Waiting   protocol.Amount `json:"waiting"`
-	Unchecked protocol.Amount `json:"unchecked"` // receipts that may prove worthless
-	Refunded  protocol.Amount `json:"refunded"`
-	Sales     int             `json:"sales"`
-	Payments  []*Payment      `json:"payments"` // the newest of them
+	sales.Takings
+	// Partial says that the device no longer keeps all of that day's payments, so that the totals may be too low.
+	Partial bool `json:"partial,omitzero"`
 }
 
-// Takings adds up a day. It needs no network.
-func (w *Wallet) Takings(_ context.Context, day Day) (t Takings, err error) {
-	found, err := w.gather(sieve{enough: math.MaxInt, from: day.From / 1000, keeps: func(p *Payment) bool {
-		sale := p.Kind == protocol.MovedBySpend && p.Incoming != p.Refund || p.Kind == protocol.MovedByMakingGood || p.Kind == protocol.MovedByRecouping
-		return sale && p.line.From != p.line.To && day.From <= p.Time && p.Time < day.To
-	}})
-	sales := map[string]bool{} // the parts of a bill are one sale
-	for _, p := range found {
-		switch {
-		case p.Status == device.Refused:
-		case !p.Incoming:
-			t.Refunded += p.Amount
-		case p.Status == device.Pending:
-			t.Unchecked += p.Amount
-		case p.Status == device.Confirmed:
-			t.Confirmed, sales[cmp.Or(p.Request, p.ID)] = t.Confirmed+p.Amount, true
-		default:
-			t.Waiting, sales[cmp.Or(p.Request, p.ID)] = t.Waiting+p.Amount, true
-		}
-	}
-	t.Total, t.Sales, t.Payments = t.Confirmed+t.Waiting-t.Refunded, len(sales), found[:min(len(found), recent)]
-	return t, err
+// Takings needs no network, and reads no payment.
+func (w *Wallet) Takings(_ context.Context, day Day) (Takings, error) {
+	totals, err := w.own.Takings(protocol.Time(day.From), protocol.Time(day.To))
+	summary, summaryErr := w.own.Summary()
+	return Takings{totals, summary.Since != 0 && protocol.Time(day.From) <= summary.Since.Add(sales.ShowWithin)}, cmp.Or(err, summaryErr)
 }

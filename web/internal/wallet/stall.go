@@ -16,8 +16,7 @@ func (w *Wallet) named(d Draft) Draft {
 	if d.Stranger = d.Stranger || d.Name == "" && slices.Contains(w.strangers(), d.Account); d.Stranger {
 		return d
 	}
-	names, _ := w.history.Names() // the account's number will do
-	d.Name = cmp.Or(names.Of(d.Account, w.device.Roster()), d.Name)
+	d.Name = cmp.Or(w.own.NameOf(d.Account), d.Name)
 	return d
 }
 
@@ -28,7 +27,7 @@ type TypedTerms struct{ Most, Days string }
 func (w *Wallet) SetTerms(_ context.Context, typed TypedTerms) (_ None, err error) {
 	var terms device.Terms
 	if typed.Most != "" {
-		if terms.Most, err = parseAmount(typed.Most); err != nil {
+		if terms.Most, err = protocol.ParseAmount(typed.Most); err != nil {
 			return None{}, err
 		}
 		terms = device.UpTo(terms.Most)

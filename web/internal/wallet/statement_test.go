@@ -12,8 +12,12 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -21,7 +25,8 @@ import (
 type browserList struct{ *device.Memory }
 
 func (l browserList) Lock() ([][]byte, bool, error) {
-	records, _, _ := l.Clone().Lock()
+	packed := l.Bytes()
+	records := fixture.Must(codec.Unpack(packed, len(packed)))
 	_, _, err := l.Memory.Lock()
 	return records, true, err
 }
@@ -43,7 +48,7 @@ func newMarket(t *testing.T) *market {
 		}
 		return browserList{lists[name]}
 	}
-	m := &market{t: t, committee: c, stall: fixture.Must(Open(Config{Roster: c.Founding, Transport: clienttest.Nodes{Committee: c}, Now: c.Now, Storage: storage}))}
+	m := &market{t: t, committee: c, stall: fixture.Must(Open(Config{Roster: c.Founding, Transport: clienttest.Nodes{Committee: c}, Now: c.Now, Storage: storage, Rows: ordered.Memory()}))}
 	account, id := c.Open(100_00, m.stall.device.Identity().Key)
 	require.NoError(t, m.stall.device.Enrolled(account, id, c.Account(account).Origin))
 	key := ledgertest.NewKey()
@@ -66,9 +71,8 @@ func (m *market) sync() View {
 	return fixture.Must(m.stall.View(m.t.Context(), None{}))
 }
 
-// keptLines lists the amounts in the pages as they lie, since a list of payments would hide a line that is kept twice.
 func (m *market) keptLines() (amounts []int) {
-	for _, line := range m.stall.history.Lines(device.WholeHistory) {
+	for _, line := range everyPayment(m.stall) {
 		amounts = append(amounts, int(line.Amount))
 	}
 	return amounts
@@ -78,7 +82,7 @@ func TestTheHistoryEndsUpWithEachLineOnceHoweverSyncsAndFillsAreMixed(t *testing
 	for seed := range uint64(4) {
 		m, random := newMarket(t), rand.New(rand.NewPCG(seed, 0))
 		for range 12 {
-			m.sell([]int{1, 150, recent - 1, recent, recent + 1, 450, protocol.MaxPage + 100}[random.IntN(7)])
+			m.sell([]int{1, 150, client.NewestLines - 1, client.NewestLines, client.NewestLines + 1, 450, protocol.MaxPage + 100}[random.IntN(7)])
 			if random.IntN(3) > 0 {
 				m.sync()
 			}
@@ -116,12 +120,11 @@ func TestTakingsCountOneDaysSalesOnceAndTakeOffItsRefunds(t *testing.T) {
 	m.sell(0)
 	m.sync()
 	take(5_00)
-	oldest := fixture.Must(m.stall.Search(ctx, Search{Text: "0,01", Limit: 5})).Payments[0]
+	oldest := fixture.Must(m.stall.Search(ctx, member.Search{Text: "0,01", Limit: 5})).Payments[0]
 	fixture.Must(m.stall.Pay(ctx, fixture.Must(m.stall.DraftRefund(ctx, Refunding{ID: oldest.ID, Amount: "0.01"}))))
 
 	takings := fixture.Must(m.stall.Takings(ctx, today))
-	takings.Payments = nil
-	require.Equal(t, Takings{Total: 11_99, Confirmed: 7_00, Waiting: 5_00, Refunded: 1, Sales: 2}, takings)
+	require.Equal(t, sales.Takings{Total: 11_99, Confirmed: 7_00, Waiting: 5_00, Refunded: 1, Sales: 2}, takings.Takings)
 	require.Equal(t, 450, fixture.Must(m.stall.Takings(ctx, Day{To: today.From})).Sales)
 	require.Zero(t, fixture.Must(m.stall.Payment(ctx, Lookup{oldest.ID})).Refundable)
 	view := fixture.Must(m.stall.View(ctx, None{}))
@@ -171,7 +174,7 @@ func TestAPaymentToTheWalletsOwnAccountIsExportedAsNoChange(t *testing.T) {
 	m.sync()
 	fixture.Must(m.stall.device.Spend(device.Bill{To: m.stall.account(), Amount: 3_00}))
 	m.sync()
-	require.Contains(t, fixture.Must(m.stall.Export(t.Context(), Span{})), ",0.00,")
+	require.Contains(t, exportOf(m.stall), ",0.00,")
 }
 
 func TestAWalletThatHearsOfALossWithNoSignalCallsNothingConfirmed(t *testing.T) {
@@ -189,9 +192,8 @@ func TestAWalletThatHearsOfALossWithNoSignalCallsNothingConfirmed(t *testing.T) 
 	require.Equal(t, device.Confirmed, stall.sync().Payments[0].Status)
 }
 
-func TestALongHistoryIsExportedInSpansThatMakeUpTheWhole(t *testing.T) {
-	defer func(rows int) { spanRows = rows }(spanRows)
-	spanRows = 4
+func TestALongHistoryIsExportedInStepsThatMakeUpTheWhole(t *testing.T) {
+	defer func(rows int) { exportRows = rows }(exportRows)
 	n := newTown(t)
 	stall, payer := n.member(), n.member()
 	for sale := range 11 {
@@ -201,12 +203,10 @@ func TestALongHistoryIsExportedInSpansThatMakeUpTheWhole(t *testing.T) {
 			stall.sync()
 		}
 	}
-	spans, text := fixture.Must(stall.ExportSpans(t.Context(), None{})), ""
-	require.Len(t, spans, 3)
-	for _, span := range spans {
-		text += fixture.Must(stall.Export(t.Context(), span))
-	}
-	require.Equal(t, fixture.Must(stall.Export(t.Context(), Span{})), text)
+	text := exportOf(stall.Wallet)
+	exportRows = 4
+	require.NotNil(t, fixture.Must(stall.Export(t.Context(), Exporting{})).Next)
+	require.Equal(t, exportOf(stall.Wallet), text)
 	require.Equal(t, 12, strings.Count(text, "\n"))
 }
 
@@ -220,13 +220,13 @@ func TestAnExportThatLacksPaymentsSaysSo(t *testing.T) {
 		payer.sync()
 		stall.sync()
 	}
-	exported := func() string { return fixture.Must(stall.Export(t.Context(), Span{Lacks: "Faltan pagos"})) }
+	exported := func() string { return exportOf(stall.Wallet) }
 	sell(5)
-	sell(recent + 60)
-	require.Equal(t, ",incomplete,,,,,,Faltan pagos,,", strings.Split(exported(), "\n")[1])
+	sell(client.NewestLines + 60)
+	require.Equal(t, ",incomplete,,,,,,Faltan pagos,,,", strings.Split(exported(), "\n")[1])
 	fixture.Must(stall.FillHistory(t.Context(), None{}))
 	require.NotContains(t, exported(), "incomplete")
-	require.Equal(t, 1+5+recent+60, strings.Count(exported(), "\n"))
+	require.Equal(t, 1+5+client.NewestLines+60, strings.Count(exported(), "\n"))
 }
 
 // rush has a crowd sync many payments, in the last two seconds.
@@ -258,12 +258,12 @@ func TestAWalletThatSkippedItsNewsInARushSaysSo(t *testing.T) {
 	}
 	require.Len(t, view.Payments, sales-1)
 	require.Equal(t, []any{protocol.Amount(sales * 5_00), true}, []any{view.Balance, view.HistoryBehind})
-	require.Contains(t, fixture.Must(stall.Export(ctx, Span{})), "incomplete")
+	require.Contains(t, exportOf(stall.Wallet), "incomplete")
 	require.True(t, fixture.Must(stall.HasNews(ctx, None{})))
 	for range 2 { // with news, and with none
 		fixture.Must(stall.Sync(ctx, SyncWish{Read: true}))
 		require.Equal(t, []any{sales, false}, []any{len(stall.view().Payments), stall.view().HistoryBehind})
-		require.NotContains(t, fixture.Must(stall.Export(ctx, Span{})), "incomplete")
+		require.NotContains(t, exportOf(stall.Wallet), "incomplete")
 		require.False(t, fixture.Must(stall.HasNews(ctx, None{})))
 		stall.sync()
 	}
@@ -281,14 +281,14 @@ func TestAnExportJustAfterAnAcceptedLossSaysThatItLacksPayments(t *testing.T) {
 	n.Pass(0)
 	for _, p := range []*phone{stall, idle} {
 		require.NoError(t, p.device.Learn(n.Roster())) // as from a receipt
-		require.Contains(t, fixture.Must(p.Export(t.Context(), Span{})), "incomplete")
+		require.Contains(t, exportOf(p.Wallet), "incomplete")
 		p.sync()
-		require.NotContains(t, fixture.Must(p.Export(t.Context(), Span{})), "incomplete")
+		require.NotContains(t, exportOf(p.Wallet), "incomplete")
 	}
 }
 
 func TestTheNewestSaleIsListedFirstThoughOlderOnesWereConfirmedAfterIt(t *testing.T) {
-	for _, older := range []int{recent + 20, 5 * recent} {
+	for _, older := range []int{client.NewestLines + 20, 5 * client.NewestLines} {
 		n, ctx := newTown(t), t.Context()
 		stall, ada, bob := n.member(), n.member(), n.member()
 		for range older {
@@ -303,13 +303,13 @@ func TestTheNewestSaleIsListedFirstThoughOlderOnesWereConfirmedAfterIt(t *testin
 			fixture.Must(stall.FillHistory(ctx, None{}))
 		}
 		require.EqualValues(t, 8_00, stall.view().Payments[0].Amount)
-		found := fixture.Must(stall.Search(ctx, Search{Limit: 50}))
-		require.Equal(t, []any{protocol.Amount(8_00), 50, true}, []any{found.Payments[0].Amount, len(found.Payments), found.More})
+		found := fixture.Must(stall.Search(ctx, member.Search{Limit: 50}))
+		require.Equal(t, []any{protocol.Amount(8_00), 50, true}, []any{found.Payments[0].Amount, len(found.Payments), found.Next != nil})
 	}
 }
 
 func TestATillThatHearsOfADoublePaymentBySyncingShowsTheExcess(t *testing.T) {
-	for _, between := range []int{0, 3 * recent} {
+	for _, between := range []int{0, 3 * client.NewestLines} {
 		n, ctx := newTown(t), t.Context()
 		stall, ada, bob := n.member(), n.member(), n.member()
 		request := stall.ask("50")
@@ -332,12 +332,12 @@ func TestATillThatHearsOfADoublePaymentBySyncingShowsTheExcess(t *testing.T) {
 		}
 		for _, left := range []protocol.Amount{50_00, 25_00} {
 			require.Equal(t, left, fixture.Must(stall.Payment(ctx, Lookup{second.ID})).Excess)
-			require.Equal(t, []device.OpenBill{{To: stall.Wallet.account(), Ref: request.Reference, Excess: left}}, fixture.Must(stall.device.AllOpenBills()))
+			require.Equal(t, []sales.OpenBill{{To: stall.Wallet.account(), Ref: request.Reference, Excess: left}}, stall.openBills())
 			fixture.Must(stall.Pay(ctx, fixture.Must(stall.DraftRefund(ctx, Refunding{ID: second.ID, Amount: "25"}))))
 			stall.sync()
 		}
 		require.Zero(t, fixture.Must(stall.Payment(ctx, Lookup{second.ID})).Excess)
-		require.Empty(t, fixture.Must(stall.device.AllOpenBills()))
+		require.Empty(t, stall.openBills())
 	}
 }
 
@@ -352,6 +352,6 @@ func TestTheNewestSaleIsListedFirstThoughItsBlockHadAStaleTime(t *testing.T) {
 	fixture.Must(ada.Spend(device.Bill{To: m.stall.account(), Amount: 8_00}))
 	fixture.Must(nodes.Sync(t.Context(), ada, 0))
 	m.sync()
-	m.sell(recent + 20)
+	m.sell(client.NewestLines + 20)
 	require.EqualValues(t, 8_00, m.sync().Payments[0].Amount)
 }

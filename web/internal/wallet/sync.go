@@ -3,7 +3,6 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/client"
@@ -14,13 +13,16 @@ import (
 // A SyncWish says why a sync is made, which matters in a rush. See client.ReconnectOptions.
 type SyncWish struct {
 	HandIn, Read, Returning bool
+
+	keeps *client.Appointment
 }
 
-// Synced says whether the device got less than it asked for, and when to sync again for unsettled receipts.
+// Synced says whether the device got less than it asked for, and what the page should do next.
 type Synced struct {
-	Short      bool   `json:"short"`
-	ComeBackMS int64  `json:"comeBackMs,omitzero"`
-	Near       string `json:"near"` // for Config.Near, next time
+	Short     bool   `json:"short"`
+	ComesBack bool   `json:"comesBack"` // call AwaitReturn, for the receipts that are unsettled
+	Quiet     bool   `json:"quiet"`     // see client.Reconnected
+	Near      string `json:"near"`      // for Config.Near, next time
 }
 
 // Sync does all that needs signal: it finishes joining, hands over the log, gets a refill, settles
@@ -36,8 +38,12 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 				return err
 			}
 		}
+		if last := w.diary.replace(nil, nil); wish.Returning {
+			wish.keeps = last
+		}
 		r, err := w.refresh(ctx, c, wish)
-		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComeBackMS: r.ComeBack.Milliseconds(), Near: c.Served().Web}
+		w.diary.replace(r.Appointment, nil)
+		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComesBack: r.Appointment != nil, Quiet: r.Quiet, Near: c.Served().Web}
 		return err
 	})
 	return result, err
@@ -45,13 +51,10 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 
 // refresh syncs the device, and keeps what it hears of the account.
 func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (client.Reconnected, error) {
-	heard, _ := w.history.Heard() // no sync fails for want of it
-	o := client.ReconnectOptions{MaxNews: recent, HandIn: wish.HandIn, Read: wish.Read || heard.Account == nil, Returning: wish.Returning}
-	// A new member may open a stall before the next sync, so every wallet counts as a till unless its history shows only payments out.
-	known := w.history.Lines(device.NewestOnly)
-	o.Till = len(known) == 0 || slices.ContainsFunc(known, func(line protocol.Line) bool { return line.To == w.account() })
+	heard, _ := w.device.LastHeard() // no sync fails for want of it
+	o := client.ReconnectOptions{HandIn: wish.HandIn, Read: wish.Read || heard.Account == nil, Returning: wish.Returning, Keeps: wish.keeps}
 	strangers := w.strangers()
-	r, err := c.Refresh(ctx, w.device, w.history, o)
+	r, err := w.own.Refresh(ctx, c, o)
 	if r.Refilled && len(strangers) > 0 { // it has now heard of any loss
 		err = cmp.Or(err, w.notebook.Set(func(b *notebook) { b.Strangers = nil }))
 	}
@@ -63,21 +66,38 @@ func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (
 
 // FillHistory fetches one page of what the wallet lacks of the statement, if it lacks any.
 func (w *Wallet) FillHistory(ctx context.Context, _ None) (None, error) {
-	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error { return c.Fill(ctx, w.device, w.history) })
+	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		_, err := c.Fill(ctx, w.device)
+		return err
+	})
 }
 
 // HasNews reports whether the balance has moved since the last sync, or that sync left out the news. A till asks this
 // while it shows a request, since a read costs the committee far less than a sync.
 func (w *Wallet) HasNews(ctx context.Context, _ None) (moved bool, err error) {
-	heard, err := w.history.Heard()
+	summary, err := w.own.Summary()
+	heard := summary.Heard
 	if err != nil || heard.Account == nil {
 		return false, err
 	}
-	if w.history.Behind() { // the balance that it has may count a payment that it has not heard of
+	if summary.Behind { // the balance that it has may count a payment that it has not heard of
 		return true, nil
+	}
+	if heard.Account.SalesOnly {
+		return w.hasSaleSince(ctx, heard.Account.Height)
 	}
 	account, err := w.readAccount(ctx)
 	return err == nil && account.Height > heard.Account.Height && account.Balance != heard.Account.Balance, err
+}
+
+// hasSaleSince is HasNews for a till for staff, which is not told the balance.
+func (w *Wallet) hasSaleSince(ctx context.Context, height uint64) (found bool, err error) {
+	err = w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		view, err := c.ReaderOf(w.device).Read(ctx, protocol.Query{Kind: protocol.QueryStatement, Account: w.account(), Newest: true, Since: height, Limit: 1})
+		found = err == nil && view.Statement != nil && len(view.Statement.Entries) > 0
+		return err
+	})
+	return found, err
 }
 
 // A Carry is how much the device should carry from now on, as typed, or "auto".
@@ -98,10 +118,4 @@ type Signal struct{ Online bool }
 // SetOnline needs no network, and takes effect at the next sync.
 func (w *Wallet) SetOnline(_ context.Context, s Signal) (None, error) {
 	return None{}, w.device.SetOnline(s.Online)
-}
-
-// parseAmount also takes the decimal comma that many phones' keypads have, and a trailing point, as in "12.".
-// It cannot misread "1,000": that has too many decimals, and is refused.
-func parseAmount(typed string) (protocol.Amount, error) {
-	return protocol.ParseAmount(strings.TrimSuffix(strings.Replace(typed, ",", ".", 1), "."))
 }

@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -26,6 +27,7 @@ const (
 type View struct {
 	Phase        Phase  `json:"phase"`
 	Cooperative  string `json:"cooperative"`
+	Rules        int    `json:"rules"` // their version, as far as the device knows
 	MayStartOver bool   `json:"mayStartOver"`
 	Unconfirmed  int    `json:"unconfirmed"`
 
@@ -53,25 +55,28 @@ type View struct {
 	Funds    *protocol.AccountView         `json:"funds"`
 	Names    map[protocol.AccountID]string `json:"names"`
 	Payments []*Payment                    `json:"payments"`
+	// Unreadable is why the balance or the payments could not be read, if they could not.
+	Unreadable protocol.Code `json:"unreadable"`
 	// HistoryLacks says that older payments are still to be fetched, with FillHistory.
 	HistoryLacks bool `json:"historyLacks"`
 	// HistoryBehind says that the newest payments may be missing, until a Sync reads them.
 	HistoryBehind bool `json:"historyBehind"`
 }
 
-// View needs no network.
-func (w *Wallet) View(context.Context, None) (View, error) {
+// View needs no network, and its work does not grow with the history. A table that cannot be read must not keep the member from paying.
+func (w *Wallet) View(ctx context.Context, _ None) (View, error) {
 	book, bookErr := w.bookToShow()
-	heard, heardErr := w.history.Heard()
 	status, statusErr := w.device.Status()
-	payments, gatherErr := w.gather(sieve{enough: recent, newer: madeAfter}) // which may give a notice
+	summary, summaryErr := w.own.Summary()
+	payments, paymentsErr := w.worthShowing(ctx, book)
 	notices, err := w.device.Notices()
-	if err := cmp.Or(bookErr, heardErr, statusErr, err); err != nil {
+	if err := cmp.Or(bookErr, statusErr, err); err != nil {
 		return View{}, err
 	}
+	heard := summary.Heard
 	notices = slices.DeleteFunc(notices, func(n device.Notice) bool { return n.Kind == device.DeviceStopped }) // Stopped says it for good
 	v := View{
-		Phase: w.phase(book, status), Cooperative: w.config.Roster.Charter.Name,
+		Phase: w.phase(book, status), Cooperative: w.config.Roster.Charter.Name, Rules: w.device.Roster().Committee().Rules,
 		MayStartOver: erasable(book, status, notices), Unconfirmed: unconfirmed(status),
 	}
 	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired
@@ -89,25 +94,9 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	if status.Want != device.Automatic {
 		v.Want = &status.Want
 	}
-	v.Balance, v.Arriving = balance(heard, status.Device, payments)
-	v.Payments, v.HistoryLacks, v.HistoryBehind = worthShowing(payments), w.history.Lacks(), w.history.Behind()
-	return v, gatherErr
-}
-
-// balance takes what this device has paid since off the account's last known balance.
-// Good receipts are counted apart, as arriving, because they cannot be spent yet.
-func balance(heard client.Heard, own protocol.DeviceID, payments []*Payment) (balance, arriving protocol.Amount) {
-	balance = heard.Balance
-	for _, p := range payments {
-		if p.line.From == p.line.To {
-			continue
-		} else if p.Incoming && p.Status == device.Saved {
-			arriving += p.Amount
-		} else if !p.Incoming && p.Status != device.Refused && p.line.Device == own && p.line.Seq > heard.Tip {
-			balance -= p.Amount
-		}
-	}
-	return balance, arriving
+	v.Balance, v.Arriving, v.Unreadable = summary.Balance, summary.Arriving, protocol.CodeOf(cmp.Or(summaryErr, paymentsErr))
+	v.Payments, v.HistoryLacks, v.HistoryBehind = payments, summary.Lacks, summary.Behind
+	return v, nil
 }
 
 func (w *Wallet) phase(book notebook, status device.Status) Phase {
@@ -128,9 +117,14 @@ func unconfirmed(status device.Status) int {
 	return int(status.Saved-status.Confirmed) + status.Waiting
 }
 
-// worthShowing keeps the newest payments, and older ones that are not confirmed.
-func worthShowing(payments []*Payment) []*Payment {
-	newest := min(len(payments), recent)
-	older := slices.DeleteFunc(payments[newest:], func(p *Payment) bool { return p.Status == device.Confirmed })
-	return append([]*Payment{}, payments[:newest+len(older)]...)
+// worthShowing lists the newest payments, and then older ones that are pending, were refused or wait.
+func (w *Wallet) worthShowing(ctx context.Context, book notebook) ([]*Payment, error) {
+	const mostTroubled = 500
+	newest, newestErr := w.search(ctx, book, member.Search{Limit: recent})
+	older, err := w.own.Troubled(mostTroubled)
+	older = slices.DeleteFunc(older, func(p *Payment) bool {
+		return slices.ContainsFunc(newest.Payments, func(n *Payment) bool { return n.ID == p.ID })
+	})
+	book.hideStrangers(older...)
+	return append(append([]*Payment{}, newest.Payments...), older...), cmp.Or(newestErr, err)
 }

@@ -1,8 +1,7 @@
-// Package wallet is the member's wallet without its screens. It calls package client, and keeps what only the wallet has:
-// the member's notes and nicknames, and how far joining has come.
+// Package wallet is the member's wallet without its screens. It shows what package member says, and keeps what only the wallet has:
+// the member's nicknames, and how far joining has come.
 //
-// Only the device's log is the truth about money. The rest is for display, or can be fetched again. Each tab has a Wallet of
-// its own over the same storage, so nothing here is remembered between calls except which node to ask.
+// Each tab has a Wallet of its own over the same storage, so nothing here is remembered between calls except which node to ask.
 package wallet
 
 import (
@@ -14,19 +13,19 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // Refusals that the wallet adds to those of the device and the committee.
 const (
-	NotAReceipt      protocol.Code = "not_a_receipt"
-	ReceiptOverGrant protocol.Code = "receipt_over_grant" // protocol.OverGrant, but of the payer's device
-	OwnAccount       protocol.Code = "own_account"
-	PayerMustSync    protocol.Code = "payer_must_sync" // device.ConfirmedBeforeLoss, with nothing left to hand in
+	NotAReceipt protocol.Code = "not_a_receipt"
+	OwnAccount  protocol.Code = "own_account"
 )
 
-// recent is how many lines of the statement a sync brings, and how many confirmed payments a View has.
-const recent = client.NewestLines
+// recent is how many of the newest payments a View has.
+const recent = 50
 
 // keptSpends is how many confirmed spends the device keeps. The balance needs those that the last view of the account lacks.
 const keptSpends = 500
@@ -39,22 +38,18 @@ type Config struct {
 	Near string
 	// Storage returns a handle on the durable list with this name.
 	Storage func(name string) device.Storage
-	// Erase deletes all of the lists.
+	// Rows holds the device's table of sales.
+	Rows ordered.Store
+	// KeepOnly, if set, deletes every list of the wallet's but some.
+	KeepOnly func(lists ...string) error
+	// Upgrading, if set, is called again and again while the lists of release 1.0.0 are moved into the table.
+	Upgrading func()
+	// Erase deletes all of the lists, and the rows.
 	Erase func() error
 	Now   func() time.Time
 	// Awake is the page's steady clock: see device.Config. It may be nil.
 	Awake func() time.Duration
 }
-
-// shelved makes the device's list a device.Shelved.
-type shelved struct {
-	device.Storage
-	list func(name string) device.Storage
-}
-
-func (s shelved) Shelf(name string) device.Storage { return s.list("shelf-" + name) }
-
-func (c Config) deviceStorage() device.Storage { return shelved{c.Storage("device"), c.Storage} }
 
 // A Wallet is one tab's view of one device. It is safe for concurrent use.
 //
@@ -63,14 +58,12 @@ type Wallet struct {
 	config    Config
 	device    *device.Device
 	notebook  *storage.Value[notebook]
-	history   *client.History
-	receipts  *storage.Value[receipts]
+	own       member.Account
 	recovery  *storage.Value[string]             // see RecoveryList
-	notes     *device.Table                      // what requests were for, by noteKey
-	dates     *device.Table                      // when this till took payments; see keepDate
 	trouble   atomic.Value                       // a client.Trouble
 	paying    atomic.Pointer[context.CancelFunc] // of the latest payment
 	connected atomic.Bool
+	diary     diary
 }
 
 // None is the argument of a method that needs none.
@@ -82,11 +75,10 @@ func Open(config Config) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	history := client.OpenHistory(config.Storage)
-	settings := device.Config{Roster: config.Roster, Now: config.Now, Awake: config.Awake, Recent: keptSpends, History: history}
-	d, err := device.Create(config.deviceStorage(), settings, device.Identity{Key: key})
+	settings := device.Config{Roster: config.Roster, Now: config.Now, Awake: config.Awake, Recent: keptSpends}
+	d, err := device.Create(config.home(), settings, device.Identity{Key: key})
 	if protocol.CodeOf(err) == device.DeviceExists {
-		d, err = device.Open(config.deviceStorage(), settings)
+		d, err = device.Open(config.home(), settings)
 	}
 	if err != nil {
 		return nil, err
@@ -94,12 +86,9 @@ func Open(config Config) (*Wallet, error) {
 	w := &Wallet{
 		config:   config,
 		device:   d,
-		notebook: storage.NewValue[notebook](config.Storage("notebook")),
-		history:  history,
-		receipts: storage.NewValue[receipts](config.Storage("receipts")),
+		own:      member.Account{Device: d},
+		notebook: storage.NewValue[notebook](config.Storage(notebookList)),
 		recovery: storage.NewValue[string](config.Storage(RecoveryList)),
-		dates:    device.NewTable("dates", config.Storage),
-		notes:    device.NewTable("notes", config.Storage),
 	}
 	return w, nil
 }

@@ -6,9 +6,34 @@ import { call } from "./core.js";
 const busyMs = 33; // a camera has nothing new sooner
 const idleMs = 100; // spares the battery of a till that waits for a customer
 const cameraSide = 960;
+const negativeEvery = 8; // so many of the camera's pictures, for each that is also searched for a white-on-black code
+const stoppedMs = 1500; // a camera may be muted for a moment as it starts
+const mostRestarts = 2; // in a row, each of which lasted less than:
+const steadyMs = 5000;
 
-/** Feeds the camera to `onProgress` until `signal` aborts. Rejects if there is no camera to be had. */
+/** @param {number} ms */
+const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/**
+ * Feeds the camera to `onProgress` until `signal` aborts. A phone stops its camera for a call, another app or
+ * sleep, so it is started again. Rejects if there is no camera to be had, or it keeps stopping.
+ */
 export async function watchCamera(video, onProgress, signal) {
+  for (let restarts = 0; !signal.aborted; restarts++) {
+    if (restarts > mostRestarts) throw new Error("the camera keeps stopping");
+    const began = performance.now();
+    await watchUntilStopped(video, onProgress, signal);
+    if (performance.now() - began > steadyMs || document.hidden) restarts = 0;
+    while (document.hidden && !signal.aborted) await pause(idleMs);
+  }
+}
+
+/**
+ * @param {HTMLVideoElement} video
+ * @param {(progress: {have: number, of: number, text?: string}) => Promise<void>} onProgress
+ * @param {AbortSignal} signal
+ */
+async function watchUntilStopped(video, onProgress, signal) {
   const wanted = { facingMode: "environment", width: { ideal: 1280 }, height: { ideal: cameraSide } };
   const stream = await navigator.mediaDevices.getUserMedia({ video: wanted });
   try {
@@ -17,13 +42,17 @@ export async function watchCamera(video, onProgress, signal) {
     await video.play();
     const read = reader();
     let lastFrameAt = -Infinity;
-    while (!signal.aborted) {
+    let runningAt = performance.now();
+    const [track] = stream.getVideoTracks();
+    while (!signal.aborted && track.readyState === "live") {
       const start = performance.now();
+      if (!track.muted && !video.paused) runningAt = start;
+      else if (start - runningAt > stoppedMs) return;
       const progress = await read(video, cameraSide).catch(() => ({})); // the next may do better
       if (progress.of && !signal.aborted) await onProgress(progress);
       if (progress.have < progress.of) lastFrameAt = start;
       const rest = start + (start - lastFrameAt < 2000 ? busyMs : idleMs) - performance.now();
-      await new Promise((resolve) => setTimeout(resolve, rest));
+      await pause(rest);
     }
   } finally {
     stream.getTracks().forEach((track) => track.stop());
@@ -44,11 +73,12 @@ export async function readPicture(file) {
 function reader() {
   const detector = Promise.resolve().then(() => new BarcodeDetector({ formats: ["qr_code"] })).catch(() => undefined);
   const pen = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
+  let looks = 0;
   return async (source, shortSide) => {
     const [code] = (await (await detector)?.detect(source).catch(() => {})) ?? [];
     if (code?.rawValue) return call("addFrame", { frame: code.rawValue });
     const { width, grey } = (await brightness(source).catch(() => undefined)) ?? redrawn(pen, source, shortSide);
-    return call("findCode", { width }, grey);
+    return call("findCode", { width, eitherWay: source instanceof ImageBitmap || ++looks % negativeEvery === 0 }, grey);
   };
 }
 

@@ -41,6 +41,14 @@ export function onSlowStorage(listener) {
   worker.addEventListener("message", ({ data }) => "slow" in data && listener(data.slow));
 }
 
+/**
+ * Tells the listener, again and again, while the program moves an older release's records to their new format.
+ * @param {() => void} listener
+ */
+export function onUpgrade(listener) {
+  worker.addEventListener("message", ({ data }) => data.upgrading && listener());
+}
+
 /** Calls one of the program's methods. `beside` is handed over beside the JSON: a picture's bytes, or the rest of a long text. */
 export function call(method, args = {}, beside = undefined) {
   if (stopped) return Promise.reject(stopped);

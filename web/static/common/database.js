@@ -2,40 +2,12 @@
 //
 // Records are numbered for ever upward, and a list's head says which numbers it holds. So a tab
 // can tell from the head alone whether another tab has written, and a missing record shows.
-// A Web Lock makes tabs take turns; the browser frees it if its holder dies, and sw.js ends a holder that is frozen.
 // A list with a key encrypts each record, bound to its place.
 
-const stores = ["heads", "records"];
+import { Connection, result } from "./connection.js";
+import { joined, Pages } from "./pages.js";
+
 const emptyHead = { first: 0, next: 0 };
-const unsure = "maybe_saved"; // the program looks for this word in the failure of a write
-
-const slowMs = 2000;
-const slow = new Set(); // the waits that have lasted that long
-let tellSlow = (_) => {};
-
-/** Tells the listener, again and again, while the storage keeps this tab waiting, and once when it no longer does. */
-export const onSlow = (listener) => (tellSlow = listener);
-
-/** A new promise, for a wait that another tab can prolong. */
-function waitFor(begin) {
-  const timer = setInterval(() => (slow.add(timer), tellSlow(true)), slowMs);
-  return new Promise(begin).finally(() => {
-    clearInterval(timer);
-    if (slow.delete(timer) && !slow.size) tellSlow(false);
-  });
-}
-
-const result = (request) =>
-  waitFor((resolve, reject) => {
-    request.onsuccess = () => resolve(request.result);
-    request.onerror = () => reject(request.error);
-  });
-
-const committed = (transaction) =>
-  waitFor((resolve, reject) => {
-    transaction.oncomplete = resolve;
-    transaction.onabort = () => reject(transaction.error ?? new Error("the write was aborted"));
-  });
 
 /** Chromium fails like this when a large record's file is gone or cut short. The record then counts as missing. */
 const noneIfLost = (error) => (error.name === "NotReadableError" || error.message.includes("large IndexedDB value") ? [] : Promise.reject(error));
@@ -52,15 +24,7 @@ function joinPieces(pieces) {
     if (nonce) records.push({ nonce, parts: [] });
     records.at(-1)?.parts.push(new Uint8Array(sealed));
   }
-  return records.map(({ nonce, parts }) => {
-    const sealed = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
-    let at = 0;
-    for (const part of parts) {
-      sealed.set(part, at);
-      at += part.length;
-    }
-    return { nonce, sealed };
-  });
+  return records.map(({ nonce, parts }) => ({ nonce, sealed: joined(parts) }));
 }
 
 /**
@@ -81,15 +45,31 @@ export async function stretch(passphrase, salt, iterations) {
   return new Uint8Array(await crypto.subtle.deriveBits({ name: "PBKDF2", hash: "SHA-256", salt, iterations }, key, 256));
 }
 
-export async function openDatabase(name) {
-  const request = indexedDB.open(name, 1);
-  request.onupgradeneeded = () => stores.forEach((store) => request.result.createObjectStore(store));
-  const database = await result(request);
-  database.onversionchange = () => database.close(); // or erasing it would wait for every tab
+/**
+ * @param {string} name
+ * @param {1 | 2} version only version 2 has pages
+ */
+export async function openDatabase(name, version = 1) {
+  const database = new Connection(name, version);
+  await database.open();
   return {
     list: (listName, key) => new List(database, listName, key),
+    pages: (key) => new Pages(database, key),
+    keepOnly: (...lists) => keepOnly(database, lists),
     erase: () => result(indexedDB.deleteDatabase(name)),
   };
+}
+
+/** Deletes every other list, which no tab may be using. */
+async function keepOnly(database, kept) {
+  const lists = (await database.read((transaction) => result(transaction.objectStore("heads").getAllKeys()))).filter((list) => !kept.includes(list));
+  if (!lists.length) return;
+  await database.write(async () => true, (transaction) => {
+    for (const list of lists) {
+      transaction.objectStore("heads").delete(list);
+      transaction.objectStore("records").delete(IDBKeyRange.bound([list, -1], [list, Infinity]));
+    }
+  });
 }
 
 class List {
@@ -97,6 +77,7 @@ class List {
   #name;
   #key; // a promise, if the list is encrypted
   #head; // as this handle last saw it
+  #seenIn; // the connection on which it did; by the next, the database may be another wallet's
   #release;
 
   constructor(database, name, key) {
@@ -107,11 +88,9 @@ class List {
 
   /** Waits for its turn. Resolves to {records, expected} if the list has changed, else to null. */
   async lock() {
-    this.#release = await waitFor((granted, refused) => {
-      navigator.locks.request(`${this.#database.name}/${this.#name}`, () => new Promise(granted)).catch(refused);
-    });
+    this.#release = await this.#database.takeTurn(this.#name);
     try {
-      return await this.#readIfChanged();
+      return await this.#database.read((transaction) => this.#readIfChanged(transaction));
     } catch (error) {
       this.unlock();
       throw error;
@@ -132,8 +111,9 @@ class List {
     return this.#write(record, this.#head.next);
   }
 
-  async #readIfChanged() {
-    const transaction = this.#database.transaction(stores);
+  async #readIfChanged(transaction) {
+    if (transaction.db !== this.#seenIn) this.#head = undefined;
+    this.#seenIn = transaction.db;
     const head = await this.#readHead(transaction);
     if (this.#head && head.next === this.#head.next) return null;
     let records = await result(transaction.objectStore("records").getAll(this.#below(Infinity))).catch(noneIfLost);
@@ -148,35 +128,14 @@ class List {
     const head = { first, next: next + 1 };
     this.#head = undefined; // after a failure of any kind, the next lock reads the list afresh
     const pieces = this.#key ? await this.#encrypt(record, next) : [this.#name === "keyring" ? inOwnFile(record) : record];
-    // Without "strict", the browser reports success while the write is still in memory.
-    const transaction = this.#database.transaction(stores, "readwrite", { durability: "strict" });
-    try {
+    const isAsItWas = async (transaction) => (await this.#readHead(transaction)).next === next;
+    await this.#database.write(isAsItWas, (transaction) => {
       const records = transaction.objectStore("records");
       pieces.forEach((piece, i) => records.add(piece, [this.#name, next, i]));
       records.delete(this.#below(first));
       transaction.objectStore("heads").put(head, this.#name);
-    } catch (error) {
-      transaction.abort(); // or the requests before the one that threw would be committed
-      throw error;
-    }
-    try {
-      await committed(transaction);
-    } catch (error) {
-      throw (await this.#wasRefused(error, next)) ? error : new Error(`${unsure}: ${error}`);
-    }
+    });
     this.#head = head;
-  }
-
-  /**
-   * A commit that fails may be in the browser's log, and come back when the database is next opened. Only one that the quota kept out
-   * is known not to be. Chromium gives the same error when the disk fills during a commit, but then it closes the database.
-   */
-  async #wasRefused(error, next) {
-    try {
-      return error.name === "QuotaExceededError" && (await this.#readHead(this.#database.transaction(stores))).next === next;
-    } catch {
-      return false;
-    }
   }
 
   async #readHead(transaction) {

@@ -17,7 +17,7 @@ async function report(response) {
 
 async function run({ program, args, firstLoad }) {
   // Imported only now, when the service worker can tell whose worker is asking.
-  const [{ onSlow, openDatabase, stretch }, { post }] = await Promise.all([import("./database.js"), import("./network.js"), import("../wasm_exec.js")]);
+  const [{ onSlow }, { openDatabase, stretch }, { post }] = await Promise.all([import("./connection.js"), import("./database.js"), import("./network.js"), import("../wasm_exec.js")]);
   onSlow((slow) => postMessage({ slow }));
   const go = new Go();
   go.argv = [program, ...args];

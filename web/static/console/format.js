@@ -1,5 +1,6 @@
 // Amounts, dates and refusals as a steward reads them.
 
+import { reserveNumber } from "../common/accounts.js";
 import { formats } from "../common/locale.js";
 import { language, t } from "./strings.js";
 
@@ -13,7 +14,14 @@ const monthAndYear = dates({ month: "long", year: "numeric", timeZone: "UTC" });
 export const month = (text) => monthAndYear(new Date(text));
 export const time = dates({ timeStyle: "medium" });
 
-export const reserveNumber = "10000022";
+export { reserveNumber };
 export const accountName = (number) => (number === reserveNumber ? t.theReserve : number);
+
+/**
+ * An account's number, after its member's name if that is known.
+ * @param {string} number
+ * @param {Record<string, {name: string}>} names
+ */
+export const who = (number, names) => (names[number] ? `${names[number].name} (${number})` : accountName(number));
 
 export const explain = (code, why) => t.refusals[code]?.(why) ?? t.unknownRefusal(code);

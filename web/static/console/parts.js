@@ -1,10 +1,11 @@
 // Parts that several of the console's screens use.
 
+import { isCapPending } from "../common/cap.js";
 import { call } from "../common/core.js";
 import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { chip, field, form, notice } from "../common/widgets.js";
-import { accountName, day, explain, moment, money } from "./format.js";
+import { accountName, day, explain, moment, money, reserveNumber } from "./format.js";
 import { t } from "./strings.js";
 
 /** Goes to an address, or draws it again if it is the present one. */
@@ -52,7 +53,7 @@ export function fileButton(label, picture, take, style = "") {
     if (!file) return;
     fill(problem);
     try {
-      await take(await file.text());
+      await take(await call("text", {}, new Uint8Array(await file.arrayBuffer())));
     } catch (error) {
       fill(problem, notice("bad", explain(error.code ?? error.name, error.message)));
     }
@@ -76,12 +77,28 @@ export async function results(search, show, nothing) {
 
 const unlessZero = (amount) => (amount === 0 ? h("span.soft", {}, t.none) : money(amount));
 
-const marks = ({ closed, suspended, paused, devices }) =>
+/**
+ * The limit that the stewards set, and a remark on what is still out above it.
+ * @param {number} inForce the limit that the ledger goes by
+ * @param {number} [beyond] how much of that is above the one that was set
+ * @returns {[string, string | false]}
+ */
+export const limitAndRest = (inForce, beyond = 0) => [money(inForce - beyond), beyond > 0 && t.stillOut(money(beyond))];
+
+/** @param {{limit: number, set_limit: number}} account */
+function limitCell({ limit, set_limit: set }) {
+  const [figure, rest] = limitAndRest(limit, limit - set);
+  return [figure, rest && h("p.small.soft", {}, rest)];
+}
+
+const marks = ({ vacant, closed, suspended, paused, devices }) =>
   h("span.chips", {},
+    vacant && chip("bad", "lock", t.members.marks.vacant),
     suspended && chip("bad", "lock", closed ? t.members.marks.closed : t.members.marks.suspended),
     paused && chip("warn", "pause", t.members.marks.paused),
     devices.some((device) => device.barred) && chip("bad", "alert", t.members.marks.barred),
     devices.some((device) => device.owed) && chip("warn", "alert", t.members.marks.owes),
+    devices.some(isCapPending) && chip("warn", "clock", t.members.marks.capPending),
   );
 
 /** The names of the devices in use, which help to tell namesakes apart. */
@@ -95,20 +112,43 @@ export const accountsTable = (accounts) =>
     [t.name, (a) => [accountLink(a.account, a.name || a.account), marks(a), deviceNames(a)]],
     [t.account, (a) => a.account, ".number"],
     [t.balance, (a) => money(a.balance), ".number"],
-    [t.limit, (a) => money(a.limit), ".number"],
+    [t.limit, limitCell, ".number"],
     [t.held, (a) => unlessZero(a.held), ".number"],
     [t.advanced, (a) => unlessZero(a.advanced), ".number"],
     [t.lastUsed, (a) => day(Math.max(0, ...a.devices.map((d) => d.used ?? 0))), ".number"],
   ], accounts);
 
-/** The newest lines of an account. */
-export function statement({ account, lines }) {
-  if (lines.length === 0) return empty(t.member.noHistory);
+/**
+ * Asks whose some accounts are. With no answer, their numbers will do.
+ * @param {(string | undefined)[]} accounts
+ * @returns {Promise<Record<string, {name: string}>>}
+ */
+export const namesOf = (accounts) => call("names", { accounts: [...new Set(accounts.filter(Boolean))] }).catch(() => ({}));
+
+/** @param {{kind: string, note: string, refund?: {device: number, seq: number}}} line */
+function whatFor({ kind, note, refund }) {
+  const words = t.member;
+  const isRefund = refund && kind === "spend";
+  const about = isRefund ? `${refund.device}:${refund.seq}` : ["made_good", "recouped"].includes(kind) && note;
+  const detail = about ? words.ofPayment(about) : note;
+  return [isRefund ? words.refund : (words.kinds[kind] ?? kind), detail && h("p.small.soft", {}, detail)];
+}
+
+/** An account's history, newest first, with a button for more. */
+export function statement({ account, history }) {
+  if (history.lines.length === 0) return empty(t.member.noHistory);
   const change = ({ from, to, amount }) => (to === account ? amount : 0) - (from === account ? amount : 0);
-  return table([
+  const columns = [
     [t.member.when, (line) => moment(line.time * 1000)],
-    [t.member.what, (line) => [t.member.kinds[line.kind] ?? line.kind, line.ref && h("p.small.soft", {}, line.ref)]],
-    [t.member.with, (line) => accountLink(line.from === account ? line.to : line.from)],
+    [t.member.what, whatFor],
+    [t.member.with, ({ other, name }) => accountLink(other, (other !== reserveNumber && name) || undefined)],
     [t.amount, (line) => money(change(line)), ".number"],
-  ], lines);
+  ];
+  const [place, all] = [h("div.stack"), []];
+  function add({ lines, next }) {
+    all.push(...lines);
+    const more = async () => add(await call("history", { account, cursor: next }));
+    return fill(place, table(columns, all), next && h("div.buttons", {}, action(t.members.more, more)));
+  }
+  return add(history);
 }

@@ -12,6 +12,7 @@ let audio;
 /** Call this from a tap: a browser lets only a tap switch the sound on. A phone with no sound must still show the verdict. */
 export function readyToChime() {
   try {
+    if (navigator.audioSession) navigator.audioSession.type = "playback"; // or an iPhone's mute switch silences the till
     (audio ??= new AudioContext()).resume().catch(() => {});
   } catch {
     audio = undefined;

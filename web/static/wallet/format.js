@@ -23,9 +23,9 @@ export const moment = dates({ day: "numeric", month: "short", hour: "numeric", m
 
 const date = dates({ day: "numeric", month: "short" });
 
-const longAgo = dates({ day: "numeric", month: "short", year: "numeric" });
+export const fullDate = dates({ day: "numeric", month: "short", year: "numeric" });
 
-const withYear = (format) => (ms) => (new Date(ms).getFullYear() === new Date().getFullYear() ? format(ms) : longAgo(ms));
+const withYear = (format) => (ms) => (new Date(ms).getFullYear() === new Date().getFullYear() ? format(ms) : fullDate(ms));
 
 /** Like `moment` and `day`, for what may have been in another year. */
 export const [dated, heading] = [moment, day].map(withYear);

@@ -2,12 +2,13 @@
 
 import { keepOffline } from "./offline.js";
 import { carry, funds } from "./screens/funds.js";
-import { history, payment, rename } from "./screens/history.js";
+import { history } from "./screens/history.js";
 import { home } from "./screens/home.js";
 import { install, showDownload } from "./screens/install.js";
 import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
 import { abandon, forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
 import { pay, payTo, refund } from "./screens/pay.js";
+import { payment, rename } from "./screens/payment.js";
 import { scanReceipt } from "./screens/receive.js";
 import { addDevice, newSheet, pause, rejoin, reportLost, retire, retired } from "./screens/safety.js";
 import { broken, device, pickLanguage, settings, signal } from "./screens/settings.js";
@@ -17,6 +18,7 @@ import { present, redrawIfChanged } from "./shell.js";
 import { onChange, refresh, state } from "./state.js";
 import { syncByItself } from "./sync.js";
 import { clearWayWhenHeldUp } from "./tabs.js";
+import { explainUpgrade } from "./upgrade.js";
 
 const routes = {
   addDevice, carry, device, funds, getPaid, history, install, invited: newSheet, language: pickLanguage, lock, pause, pay, payment, payTo,
@@ -47,6 +49,7 @@ function route() {
 
 showDownload();
 clearWayWhenHeldUp();
+explainUpgrade();
 try {
   await refresh();
   route();

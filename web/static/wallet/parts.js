@@ -1,5 +1,6 @@
 // Parts that several of the wallet's screens share.
 
+import { reserveNumber } from "../common/accounts.js";
 import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { qrCode } from "../common/qr.js";
@@ -41,8 +42,15 @@ export const knownName = (account) => state.names?.[account];
 
 export const attestedName = (account) => state.payments.find((p) => p.other === account && p.name)?.name;
 
+/**
+ * An attested name, as screens show it.
+ * @param {string} account
+ * @param {string} [attested]
+ */
+export const screenName = (account, attested) => (account === reserveNumber ? t.cooperativeAccount : attested);
+
 /** The member's own name for an account, or else the one that the committee attests. */
-export const nameOf = (account, attested) => isolated(knownName(account) || attested) || account;
+export const nameOf = (account, attested) => isolated(knownName(account) || screenName(account, attested)) || account;
 
 export const failure = (error) => widgets.notice("bad", explain(error.code));
 
@@ -99,7 +107,7 @@ export function codeCard(text, label, signal, still) {
   return h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), button);
 }
 
-const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barred: "away", newer_version: "other" };
+const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barred: "away", closed: "closed", newer_version: "other" };
 
 /** What the device keeps until the member has read it. */
 export function badNews() {

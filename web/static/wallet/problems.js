@@ -1,6 +1,7 @@
 // The Go program names many refusals, and its own messages are for operators. A member needs
 // only the cause and the remedy, which many refusals share. The words are under `problems` in each language.
 
+import { dateAdvice } from "./clock.js";
 import { t } from "./language.js";
 
 const refusals = {
@@ -8,6 +9,7 @@ const refusals = {
   clock: ["order_expired"],
   paused: ["paused"],
   suspended: ["suspended"],
+  closed: ["closed"],
   lost: ["lost"],
   copy: ["restored_copy"],
   records: ["stranded", "barred", "rolled_back", "ahead", "corrupt_log"],
@@ -32,6 +34,8 @@ const refusals = {
 
   wrongWords: ["bad_recovery_key"],
   oldPaper: ["invitation_void", "not_allowed"],
+  isSheet: ["is_sheet"],
+  whichDevice: ["not_asked"],
   wrongSheet: ["wrong_sheet"],
   fiveDevices: ["too_many_devices"],
   sheetUsedUp: ["too_many_enrolments"],
@@ -46,8 +50,8 @@ const refusals = {
   noCode: ["no_code"],
 };
 
-/** Why a receipt is kept but not called good, where it is not simply that this device cannot check it. */
-const doubts = { maybeRepeated: ["wrong_till", "restored_copy"], payerLost: ["payer_lost"], mustTrust: ["much_unconfirmed"], notWhole: ["needs_payer"], payerMustSync: ["payer_must_sync"], yourTerms: ["outside_terms"], newerReceipt: ["newer_version"], tillDropped: ["stranded"], notAddedUp: ["not_added_up"] };
+/** Why a receipt is kept but not called good, where there is more to say than its sales.Doubt does. */
+const doubts = { payerLost: ["payer_lost"], mustTrust: ["much_unconfirmed"], notWhole: ["needs_payer"], payerMustSync: ["payer_must_sync"], yourTerms: ["outside_terms"], newerReceipt: ["newer_version"], tillDropped: ["stranded"] };
 
 /** Why handing a receipt in has not settled it. */
 const waits = { waitsForPayer: ["needs_payer"], waitsForCredit: ["no_credit"], waitsForText: ["too_long", "needs_rest"] };
@@ -59,12 +63,24 @@ export const problemOf = (code) => nameIn(refusals, code) ?? "other";
 /** After these failures, what was asked for may have been saved all the same: the storage failed late, or the program died. */
 export const mayBeSaved = (code) => ["maybe_saved", "stopped"].includes(code);
 
-export const doubtOf = (code) => nameIn(doubts, code) ?? "cannotCheck";
+export const doubtOf = ({ doubt, reason }) => (doubt === "maybe_old" ? "maybeRepeated" : (nameIn(doubts, reason) ?? "cannotCheck"));
 
 export const waitOf = (code) => nameIn(waits, code) ?? "waitsForStewards";
 
+/**
+ * What is wrong with a sheet's words.
+ * @param {string} message of protocol.ParseRecoveryKey
+ */
+function whichWord(message) {
+  const [number, count] = [/word (\d+) /, /this has (\d+)/].map((pattern) => Number(pattern.exec(message)?.[1]));
+  const nearlyAll = Math.abs(count - 16) <= 3; // far from that, it is some other code
+  return number ? t.problems.wrongWord(number) : nearlyAll ? t.problems.wordCount(count) : t.problems.wrongWords;
+}
+
 /** The problems that need a steward quote the code. */
-export function explain(code) {
+export function explain(code, message = "") {
+  if (code === "bad_recovery_key") return whichWord(message);
   const words = t.problems[problemOf(code)];
+  if (code === "unavailable" && dateAdvice()) return `${words} ${dateAdvice()}`;
   return typeof words === "function" ? words(code) : words;
 }

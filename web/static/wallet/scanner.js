@@ -16,7 +16,7 @@ export function scanner({ prompt, use, signal }) {
   const caption = h("p", { role: "status" }, prompt);
   const viewfinder = h("div.viewfinder", {}, video, icon("scan"), caption);
   const problem = h("div", { role: "alert" });
-  const complain = (code) => fill(problem, notice("bad", explain(code)));
+  const complain = (code, message) => fill(problem, notice("bad", explain(code, message)));
 
   async function onProgress({ have, of, text }) {
     const words = text ? prompt : t.scan.parts(have, of);
@@ -24,8 +24,8 @@ export function scanner({ prompt, use, signal }) {
     if (text) await use(text).catch(refused);
   }
 
-  function refused({ code }) {
-    complain(code);
+  function refused({ code, message }) {
+    complain(code, message);
     if (code === "unavailable") setTimeout(() => (lastSeen = undefined), retryMs); // signal may come back
   }
 
@@ -37,10 +37,16 @@ export function scanner({ prompt, use, signal }) {
     await onProgress(progress);
   }
 
-  watchCamera(video, onCamera, signal).catch(() => {
-    viewfinder.classList.add("off");
-    caption.textContent = t.problems.noCamera;
-  });
+  function startCamera() {
+    viewfinder.classList.remove("off");
+    fill(caption, prompt);
+    watchCamera(video, onCamera, signal).catch(() => {
+      const hadStarted = Boolean(video.srcObject);
+      viewfinder.classList.add("off");
+      fill(caption, hadStarted ? [t.problems.cameraStopped, " ", h("button.button", { onclick: startCamera }, t.scan.restart)] : t.problems.noCamera);
+    });
+  }
+  startCamera();
 
   const picture = pictureInput({ onProgress, complain, clear: () => fill(problem), signal });
   const [pasteButton, pasteForm] = paste(use);

@@ -3,10 +3,12 @@
 // A screen is a function (argument, signal) that returns a page; the signal aborts when the
 // page goes. A page is {title, body} and optionally:
 //   back    the address that its back arrow leads to
+//   stepBack  what the arrow does instead, if the step before has no address of its own
 //   tab     which tab it belongs to, if it shows the tabs
 //   header  something to show instead of the plain heading
 //   aside   something to show beside the heading
 //   lists   its own address, if it lists payments and is no tab
+//   place   {top, link}: how far it starts scrolled, and the address of the link that has the focus
 //   watch   returns the facts that it shows; the page is drawn again when they change
 
 import { fill, h } from "../common/dom.js";
@@ -21,12 +23,12 @@ let shown;
 
 /** Shows a screen, and starts a keyboard or screen reader at its top. */
 export function present(screen, argument) {
-  draw(screen, argument);
+  const { place } = draw(screen, argument);
   if (shown.lists) lastList = shown.lists;
   announce("");
-  scrollTo(0, 0);
+  scrollTo(0, place?.top ?? 0);
   /** @type {HTMLElement} */
-  const first = app.querySelector("[autofocus]") ?? app.querySelector("h1");
+  const first = focusable().find((element) => identity(element) === place?.link) ?? app.querySelector("[autofocus]") ?? app.querySelector("h1");
   first.focus({ preventScroll: true });
 }
 
@@ -61,12 +63,15 @@ function draw(screen, argument) {
   shown = { screen, argument, leaving, lists: page.lists ?? page.tab, watch: page.watch, facts: JSON.stringify(page.watch?.()) };
   document.title = t.windowTitle(page.title);
   fill(app, h("header", {}, page.header ?? heading(page)), h("main.stack", {}, page.body), page.tab && tabs(page.tab));
+  return page;
 }
 
-function heading({ title, back, aside }) {
+function heading({ title, back, stepBack, aside }) {
   // A step that has no address of its own may be shown at the very one that it leads back to.
   const onclick = () => location.hash === `#${back}` && go(back);
-  const arrow = back && h("a.button.plain", { href: `#${back}`, "aria-label": t.back, onclick }, icon("back"));
+  const arrow = stepBack
+    ? h("button.button.plain", { "aria-label": t.back, onclick: stepBack }, icon("back"))
+    : back && h("a.button.plain", { href: `#${back}`, "aria-label": t.back, onclick }, icon("back"));
   return [arrow, h("h1", { tabindex: -1 }, title), aside];
 }
 

@@ -37,6 +37,15 @@ export function update(facts) {
   changes.dispatchEvent(new Event("change"));
 }
 
+/**
+ * Shows what a change has done before the program's next view says so. Views that are on their way may be from before it, and are dropped.
+ * @param {object} facts
+ */
+export function anticipate(facts) {
+  viewShown = ++viewsAsked;
+  update(facts);
+}
+
 export async function refresh() {
   const number = ++viewsAsked;
   const view = await call("view").catch((error) => erasing || Promise.reject(error));
@@ -49,15 +58,47 @@ export async function refresh() {
   if (state.remaining > 0) expiry = setTimeout(refresh, Math.min(state.expires - Date.now() + 50, hourMs));
 }
 
+/** A payment that was saved must never be reported as failed because drawing it failed. */
+function tellEveryTab() {
+  otherTabs.postMessage("changed");
+  return refresh().catch(reportError);
+}
+
 /** Calls a method that may change the wallet, and then brings every tab up to date. */
-export async function change(method, args, beside = undefined) {
-  try {
-    return await call(method, args, beside);
-  } finally {
-    otherTabs.postMessage("changed");
-    // A payment that was saved must never be reported as failed because drawing it failed.
-    await refresh().catch(reportError);
+export const change = (method, args, beside = undefined) => call(method, args, beside).finally(tellEveryTab);
+
+/**
+ * Like `change`, for a step that a customer is waiting for. Its answer is all that the next screen needs, so the state follows later.
+ * @type {typeof change}
+ */
+export const changeAtOnce = (method, args, beside = undefined) => call(method, args, beside).finally(() => void setTimeout(tellEveryTab));
+
+/**
+ * Asks the program something, and again after each change in any tab, until the signal aborts. It shows each answer that differs from the last.
+ * @template T
+ * @param {() => Promise<T>} ask
+ * @param {(answer: T) => void} show
+ * @param {AbortSignal} signal
+ * @param {(error: any) => void} failed without it, the last answer stands
+ */
+export function follow(ask, show, signal, failed = () => {}) {
+  let [asking, stale, shown] = [false, false, ""];
+  async function look() {
+    stale = true;
+    if (asking) return;
+    for (asking = true; stale && !signal.aborted; ) {
+      stale = false;
+      const { answer, error } = await ask().then((answer) => ({ answer, error: undefined }), (error) => ({ answer: undefined, error }));
+      const facts = JSON.stringify([answer, error?.code]);
+      if (signal.aborted || facts === shown) continue;
+      shown = facts;
+      if (error) failed(error);
+      else show(answer);
+    }
+    asking = false;
   }
+  look();
+  onChange(look, signal);
 }
 
 export async function startOver() {

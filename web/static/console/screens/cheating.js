@@ -3,8 +3,8 @@
 import { call } from "../../common/core.js";
 import { download, h } from "../../common/dom.js";
 import { chip, facts, notice, section } from "../../common/widgets.js";
-import { accountName, count, money } from "../format.js";
-import { accountLink, action, results, table } from "../parts.js";
+import { count, money, who } from "../format.js";
+import { accountLink, action, namesOf, results, table } from "../parts.js";
 import { t } from "../strings.js";
 
 const words = t.cheating;
@@ -28,8 +28,9 @@ export const proof = (device) => ({
   body: call("evidence", { device: Number(device) }).then(evidence),
 });
 
-function evidence(found) {
+async function evidence(found) {
   const logs = found.exhibits.map(({ first, entries }) => entries.map((entry, i) => ({ seq: first + i, ...entry })));
+  const names = await namesOf(logs.flat().map((entry) => entry.to));
   const others = (own) => new Map(logs.filter((log) => log !== own).flat().map((entry) => [entry.seq, JSON.stringify(entry)]));
   const save = () => download(`proof-${found.device}.json`, "application/json", JSON.stringify(found, null, 2));
   return [
@@ -39,18 +40,18 @@ function evidence(found) {
       [words.block, count(found.height)],
     )),
     notice("info", words.checked, " ", found.reason === "forked" && words.innocent),
-    found.exhibits.map(({ receipt }, i) => section(receipt ? words.receipt : words.sync, entriesTable(logs[i], others(logs[i])))),
+    found.exhibits.map(({ receipt }, i) => section(receipt ? words.receipt : words.sync, entriesTable(logs[i], others(logs[i]), names))),
     h("div.buttons", {}, action(words.save, save)),
   ];
 }
 
 /** Shows a log from the first entry that another exhibit contradicts, or else its end. */
-function entriesTable(log, others) {
+function entriesTable(log, others, names) {
   const disputed = (entry) => others.has(entry.seq) && others.get(entry.seq) !== JSON.stringify(entry);
   const first = log.findIndex(disputed);
   return table([
     [words.entry, (entry) => count(entry.seq)],
-    [words.says, (entry) => [words.pay(accountName(entry.to)), " ", disputed(entry) && chip("bad", "alert", words.differs)], ".wide"],
+    [words.says, (entry) => [words.pay(who(entry.to, names)), " ", disputed(entry) && chip("bad", "alert", words.differs)], ".wide"],
     [t.amount, (entry) => money(entry.amount), ".number"],
   ], first < 0 ? log.slice(-shownEntries) : log.slice(first, first + shownEntries), (entry) => (disputed(entry) ? ".disputed" : ""));
 }

@@ -2,7 +2,7 @@
 
 import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
-import { choices, field, form, section } from "../../common/widgets.js";
+import { field, form, section } from "../../common/widgets.js";
 import { explain, money, reserveNumber } from "../format.js";
 import { draft, statement, tiles } from "../parts.js";
 import { t } from "../strings.js";
@@ -35,13 +35,12 @@ async function body() {
       h("div.stack", {},
         orderForm(words.dues, words.aboutDues, { kind: "set_levy" }, words.reviewDues,
           amount("monthly", words.monthly, { value: monthly.toFixed(2) }),
-          amount("percent", words.percent, { value: percent }),
-          // atOnce brings this month's dues in now. It starts off so that a mistyped amount can be corrected first.
-          // Tick it once the amount is checked, if this month is owed. Its gain was not measured (journal/dues.md).
-          choices(words.start, "checkbox", [{ name: "atOnce", label: words.atOnce }])),
+          amount("percent", words.percent, { value: percent })),
+        orderForm(words.charge, words.aboutCharge, { kind: "charge_dues" }, words.reviewCharge, amount("amount", words.eachMember)),
         payOut(reserveNumber),
         orderForm(words.makeGood, words.aboutMakeGood, { kind: "make_good" }, words.reviewMakeGood,
-          payee(words.claimant), amount("amount", words.unpaid), field("spend", words.spend, { required: true, placeholder: "3:17" })),
+          payee(words.claimant), amount("amount", words.unpaid), field("spend", words.spend, { required: true, placeholder: "3:17" }),
+          field("payer", words.chargePayer, { inputmode: "numeric" })),
       ),
     ),
   ];

@@ -1,10 +1,11 @@
 // One account: where its credit is, its devices and history, and the orders that change it.
 
+import { isCapPending, isCapped } from "../../common/cap.js";
 import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
 import { chip, field, notice, section } from "../../common/widgets.js";
 import { moment, money, reserveNumber } from "../format.js";
-import { action, amountForm, draft, empty, statement, table, tiles } from "../parts.js";
+import { action, amountForm, draft, empty, limitAndRest, statement, table, tiles } from "../parts.js";
 import { session } from "../shell.js";
 import { t } from "../strings.js";
 import { payOut } from "./cooperative.js";
@@ -20,10 +21,10 @@ const body = (m) => [
   m.suspended && notice("bad", m.closed ? words.closed : words.suspended),
   m.dues_owed > m.free && notice("warn", words.arrears),
   m.paused && notice("warn", words.paused),
-  m.set_limit < m.limit && !m.closed && notice("info", words.lowered(money(m.set_limit))),
+  m.set_limit < m.limit && !m.closed && notice("info", words.lowered(money(m.limit - m.set_limit))),
   tiles(
     [t.balance, money(m.balance), m.advanced > 0 && `${t.advanced} ${money(m.advanced)}`],
-    [t.limit, money(m.limit)],
+    [t.limit, ...limitAndRest(m.limit, m.limit - m.set_limit)],
     [t.onDevices, money(m.escrow), m.held > 0 && `${t.held} ${money(m.held)}`],
     [t.free, money(m.free), m.dues_owed > 0 && `${t.duesOwed} ${money(m.dues_owed)}`],
   ),
@@ -46,6 +47,7 @@ function devices({ account, devices, time }) {
   const state = (d) => [
     h("p", {}, grant(d, time)),
     d.want > 0 && !d.lost && h("p.small.soft", {}, words.wants(money(d.want))),
+    isCapPending(d) ? notice("warn", words.capPending(money(d.cap), money(d.escrow))) : isCapped(d) && !d.lost && h("p.small.soft", {}, words.capped(money(d.cap))),
     d.given_back > 0 && h("p.small.soft", {}, words.givenBack(money(d.given_back))),
     h("span.chips", {},
       d.main && chip("good", "check", words.main),

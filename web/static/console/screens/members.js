@@ -54,16 +54,19 @@ export function importMembers() {
   async function take(text) {
     fill(warning);
     const review = async () => go(`order/${(await call("import", { text })).id}`);
-    const duplicates = await call("duplicates", { text });
-    if (duplicates.length === 0) return review();
+    const { duplicates, unused } = await call("checkImport", { text });
+    if (!duplicates && !unused) return review();
     fill(warning,
-      notice("warn", t.import.duplicates(count(duplicates.length))),
-      table([
-        [t.import.line, (d) => d.line],
-        [t.name, (d) => d.name],
-        [t.import.sameAs, sameAs],
-      ], duplicates),
-      h("div.buttons", {}, action(t.import.anyway, review)),
+      unused && notice("warn", t.import.unused(unused)),
+      duplicates && [
+        notice("warn", t.import.duplicates(count(duplicates.length))),
+        table([
+          [t.import.line, (d) => d.line],
+          [t.name, (d) => d.name],
+          [t.import.sameAs, sameAs],
+        ], duplicates),
+      ],
+      h("div.buttons", {}, action(duplicates ? t.import.anyway : t.import.without, review)),
     );
   }
   const chooser = h("div.card.stack.narrow", {},

@@ -5,8 +5,8 @@ import { download, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { qrCode } from "../../common/qr.js";
 import { chip, facts, list, notice, row, section } from "../../common/widgets.js";
-import { accountName, moment, money } from "../format.js";
-import { accountLink, action, empty, fileButton, go, table } from "../parts.js";
+import { day, moment, money, who } from "../format.js";
+import { accountLink, action, empty, fileButton, go, namesOf, table } from "../parts.js";
 import { refreshSession, session } from "../shell.js";
 import { t } from "../strings.js";
 
@@ -24,7 +24,7 @@ let shown;
 /** Fetches the papers, and draws the screen again whenever other stewards change one that `matters`. */
 async function watch(signal, matters = (_paper) => true) {
   const papers = await call("papers");
-  const gist = (all) => JSON.stringify(all.filter(matters).map(({ id, state, signedBy, partDone }) => [id, state, signedBy, partDone]));
+  const gist = (all) => JSON.stringify(all.filter(matters).map(({ id, state, signedBy, declinedBy, partDone }) => [id, state, signedBy, declinedBy, partDone]));
   shown = gist(papers);
   async function look() {
     const now = signal.aborted || acting || document.hidden ? undefined : await call("papers").then(gist, () => undefined);
@@ -36,22 +36,28 @@ async function watch(signal, matters = (_paper) => true) {
   return papers;
 }
 
-export const orders = (_, signal) => ({
-  title: t.menu.orders, tab: "orders",
-  body: watch(signal).then((papers) => [
-    !session.clerk && h("p", {}, words.about(session.bylaws.threshold)),
-    papers.length > 0 ? list([...papers.filter(isOpen), ...papers.filter((paper) => !isOpen(paper))].map(paperRow)) : empty(words.empty),
-    !session.clerk && h("div.buttons", {}, openFile()),
-  ]),
-});
+export const orders = (_, signal) => ({ title: t.menu.orders, tab: "orders", body: inbox(signal) });
 
-const paperRow = (paper) =>
+/** @param {AbortSignal} signal */
+async function inbox(signal) {
+  const papers = await watch(signal);
+  const names = await namesOf(papers.flatMap(({ says }) => says.flat().map(({ account }) => account)));
+  const rows = [...papers.filter(isOpen), ...papers.filter((paper) => !isOpen(paper))].map((paper) => paperRow(paper, paper.lost ? {} : names));
+  return [
+    !session.clerk && h("p", {}, words.about(session.bylaws.threshold)),
+    papers.length > 0 ? h("div.orders", {}, list(rows)) : empty(words.empty),
+    !session.clerk && h("div.buttons", {}, openFile()),
+  ];
+}
+
+const paperRow = (paper, names) =>
   row({
-    address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper).join("; "),
+    address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper, names).join("; "),
     detail: paper.by && words.proposedBy(paper.by), end: paper.state === "draft" ? chip("info", "pen", words.states.draft) : stateChip(paper),
   });
 
-function stateChip({ state, signedByMe, withdrawnByMe }) {
+function stateChip({ state, signedByMe, withdrawnByMe, doneBefore, actions }) {
+  if (state === "done" && doneBefore) return chip("warn", "cross", ["pay_out", "make_good"].includes(actions[0].kind) ? words.states.notPaid : words.states.didNothing);
   if (state === "done") return chip("good", "check", words.states.done);
   if (state === "proposed") return chip("info", "clock", words.states.proposed);
   if (state === "ready") return chip("warn", "next", words.states.ready);
@@ -61,13 +67,12 @@ function stateChip({ state, signedByMe, withdrawnByMe }) {
 
 /** A paper's sentences, with the members' names where they are known. */
 function describe({ says }, names = {}) {
-  const who = (account) => (names[account] ? `${names[account].name} (${account})` : accountName(account));
-  const phrase = ({ text, account, amount }) => (account ? who(account) : amount ? money(amount) : text);
+  const phrase = ({ text, account, amount, date }) => (account ? who(account, names) : amount ? money(amount) : date ? day(date) : text);
   return says.map((phrases) => phrases.map(phrase).join("").replace(/^./, (first) => first.toUpperCase()));
 }
 
 /** Asks the committee whose accounts a paper names. A steward can still sign if it does not say: namesakes are looked for again then. */
-const review = (id) => call("review", { id }).catch(() => ({ names: {} }));
+const review = (id) => call("review", { id }).catch(() => ({ names: {}, unchecked: true }));
 
 export const order = (id, signal) => ({ title: words.title, tab: "orders", body: body(id, signal) });
 
@@ -76,17 +81,19 @@ async function body(id, signal) {
   const papers = await watch(signal, isThis);
   const paper = papers.find(isThis);
   if (!paper) throw { code: "no_order" };
-  const [{ names, namesakes }, tables] = await Promise.all([review(id), call("details", { id })]);
+  const [{ names, namesakes, warnings = [], unchecked }, tables] = await Promise.all([review(id), call("details", { id })]);
   const subject = paper.opened?.length === 1 ? paper.opened[0] : paper.actions.flatMap(({ account, to }) => [account, to]).find((account) => names[account]);
   const summary = h("section.card.stack", {},
     h("div", {}, stateChip(paper)),
     describe(paper, names).map((sentence) => h("h2", {}, sentence)),
     paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
+    describe({ says: warnings }, names).map((warning) => notice("warn", warning)),
+    unchecked && !session.clerk && (isOpen(paper) || paper.state === "draft") && notice("warn", words.unchecked),
     paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
     namesakes && notice("warn", words.namesakes(namesakes.length, namesakes.slice(0, 5).map(({ name, account }) => `${name} (${account})`).join("; "))),
     paper.state === "doubted" ? notice("bad", words.doubted) : paper.lost && paper.state !== "done" && !session.clerk && notice("bad", words.lost),
     paper.numbersAsOf > 0 && (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && notice("warn", words.numbersAsOf(moment(paper.numbersAsOf))),
-    paper.doneBefore && notice("warn", paper.actions[0].kind === "set_levy" ? words.duesRepeated : words.doneBefore),
+    paper.doneBefore && notice("warn", words.doneBefore),
     paper.repeated && notice("info", words.repeated),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
     (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper, namesakes)],
@@ -115,11 +122,11 @@ const step = (label, method, id, style = "", more = {}) => action(label, async (
 }, style);
 
 function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, awaited, invites }, namesakes) {
-  const approve = (label) => h("div.buttons", {}, step(label, "approve", id, ".primary", { namesakes }));
+  const approve = (label, ...others) => h("div.buttons", {}, step(label, "approve", id, ".primary", { namesakes }), others);
   if (withdrawnByMe) return notice("info", words.youWithdrew);
   if (missing === 0) return approve(words.submit);
   if (state === "draft") return approve(session.clerk || (missing === 1 && !signedByMe && !awaited) ? words.signAndSubmit : words.propose);
-  if (!signedByMe || unsent) return approve(words.approve);
+  if (!signedByMe || unsent) return approve(words.approve, !signedByMe && state === "waiting" && step(words.decline, "withdraw", id));
   return notice("info", awaited?.length === missing ? words.countersign(awaited.join(", ")) : words.lacks(missing), invites && words.comeBack);
 }
 
@@ -142,13 +149,14 @@ function details(tables, { state }, names) {
 }
 
 function signatures(paper) {
-  const { id, signedBy, canWithdraw, bylaws, awaited = [] } = paper;
-  const state = (name) => (signedBy.includes(name) ? chip("good", "check", words.signed) : chip("info", "clock", words.notSigned));
+  const { id, signedBy, canWithdraw, bylaws, awaited = [], declinedBy = [] } = paper;
+  const unsigned = (name) => (declinedBy.includes(name) ? chip("bad", "cross", words.states.declined) : chip("info", "clock", words.notSigned));
+  const state = (name) => (signedBy.includes(name) ? chip("good", "check", words.signed) : unsigned(name));
   return section(words.signatures,
     facts(...bylaws.stewards.map(({ name }) => [name, state(name)]), ...awaited.map((name) => [words.newSteward(name), state()])),
     h("p.small.soft", {}, words.signedOf(signedBy.length, bylaws.threshold)),
+    canWithdraw && step(words.withdraw, "withdraw", id),
     isOpen(paper) && [
-      canWithdraw && step(words.withdraw, "withdraw", id),
       h("p.small.soft", {}, words.offline),
       h("div.buttons", {}, saveFile(id, ""), openFile()),
     ],

@@ -9,6 +9,7 @@ import { live, syncChart, verdict } from "../health.js";
 import { empty, tiles } from "../parts.js";
 import { t } from "../strings.js";
 import { isOpen } from "./orders.js";
+import { reserveLimit } from "./reserve.js";
 
 export const overview = (_, signal) => ({ title: t.menu.overview, tab: "overview", body: body(signal) });
 
@@ -22,9 +23,9 @@ async function body(signal) {
     tiles(
       [words.members, count(totals.accounts), words.devices(count(totals.devices))],
       [words.payments, count(totals.spends), words.confirmed],
-      [t.onDevices, money(totals.escrow), words.ofLimits(money(totals.limits))],
+      [t.onDevices, money(totals.escrow), words.ofLimits(money(totals.limits - (totals.beyond_limits ?? 0)))],
       [t.held, money(totals.held), words.holds(count(totals.holds))],
-      [t.advanced, money(totals.advanced), words.ofReserve(money(totals.reserve_limit))],
+      [t.advanced, money(totals.advanced), words.ofReserve(money(reserveLimit(totals)))],
     ),
     h("div.columns", {},
       live(signal, (health) => [syncChart(health), verdict(health)]),
@@ -35,13 +36,13 @@ async function body(signal) {
 }
 
 function attention(totals, papers) {
-  const waiting = papers.filter(isOpen).length;
+  const waiting = papers.filter((paper) => isOpen(paper) && !paper.withdrawnByMe).length;
   const item = (address, picture, title) => row({ address, badge: icon(picture), title });
   const items = [
     waiting > 0 && item("orders", "pen", t.overview.ordersWaiting(count(waiting))),
     totals.barred > 0 && item("cheating", "shield", t.overview.barred(count(totals.barred))),
-    totals.reserve_limit === 0 && item("reserve", "clock", t.overview.noReserve),
-    totals.reserve_limit > 0 && totals.held - totals.advanced > totals.reserve_free && item("reserve", "clock", t.overview.reserveLow),
+    reserveLimit(totals) === 0 && item("reserve", "clock", t.overview.noReserve),
+    reserveLimit(totals) > 0 && totals.held - totals.advanced > totals.reserve_free && item("reserve", "clock", t.overview.reserveLow),
   ];
   return items.some(Boolean) ? list(items) : empty(t.overview.allWell);
 }

@@ -23,11 +23,11 @@ async function body(wish) {
   const [all, found] = await Promise.all([call("reports"), call("report", { ...wish, limit: shownRows })]);
   const choice = ({ kind, title }) =>
     h(`a.button${kind === wish.kind ? ".primary" : ""}`, { href: address({ kind }), "aria-current": kind === wish.kind && "true" }, title);
-  const save = async () => download(`${wish.kind}.csv`, "text/csv", `\ufeff${await call("reportCSV", wish)}`); // the mark tells a spreadsheet that it is UTF-8
+  const save = async () => download(`${wish.kind}.csv`, "text/csv", await call("reportCSV", wish));
   return [
     h("nav.buttons", { "aria-label": t.menu.reports }, [{ kind: "trade", title: words.trade }, ...all].map(choice)),
     h("div.spread", {}, h("p", {}, found.report.about), action(words.save, save)),
-    found.months ? trade(found.months) : accounts(found),
+    found.months ? trade(found) : accounts(found),
     found.months && books(),
   ];
 }
@@ -69,25 +69,26 @@ function accounts({ report: { kind, sort, amount }, rows, count: listed, total }
   ];
 }
 
-function trade(months) {
+function trade({ months: counted, columns }) {
+  const months = counted.map((m, i) => ({ ...m, amount: columns[0].amounts[i], figures: columns.map(({ amounts }) => amounts[i]) }));
   const shown = months.slice(-chartedMonths);
   const top = roundUp(Math.max(...shown.map((m) => m.amount)) / 100);
   function bar(m) {
     const element = h("span.known", { title: `${month(m.month)}: ${money(m.amount)}` });
-    element.style.height = `${m.amount / top}%`;
+    element.style.height = `${Math.max(0, m.amount) / top}%`;
     return element;
   }
   const labels = (style, texts) => h(`div.${style}`, { "aria-hidden": "true" }, texts.map((text) => h("span", {}, text)));
   return [
     h("div.card.chart", {},
       labels("scale", [top, top / 2, 0].map(count)),
-      h("div.bars.months", { role: "img", "aria-label": words.chart }, shown.map(bar)),
+      h("div.bars.months", { role: "img", "aria-label": words.chart(columns[0].title) }, shown.map(bar)),
       labels("span", [...new Set([shown[0], shown.at(-1)])].map((m) => month(m.month))),
     ),
     table([
       [words.month, (m) => month(m.month)],
       [t.overview.payments, (m) => count(m.spends), ".number"],
-      [t.amount, (m) => money(m.amount), ".number"],
+      ...columns.map(({ title }, i) => [title, (m) => money(m.figures[i]), ".number"]),
     ], months.toReversed()),
   ];
 }

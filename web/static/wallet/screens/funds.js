@@ -15,7 +15,13 @@ const isTied = (d) => d.escrow > 0 && (d.held || d.lost);
 const isOther = (d) => d.escrow > 0 && !isTied(d) && d.device !== state.device;
 
 /** Why this device, or its whole account, has been stopped. A staff till is refused credit as receive-only, so only the account shows it a suspension. */
-export const whyStopped = () => state.stopped || (state.funds?.suspended && "suspended");
+export function whyStopped() {
+  const why = state.stopped || (state.funds?.suspended && "suspended");
+  return why === "suspended" && state.funds?.closed ? "closed" : why;
+}
+
+/** A device that was reported lost may not read its account, so all that it knows of that is old. */
+export const isLost = () => state.stopped === "lost";
 
 /** Why this device can get no more credit, if it cannot. */
 export const noTopUps = () => whyStopped() || (state.funds?.paused && "paused");
@@ -29,11 +35,13 @@ export function elsewhere() {
   const held = state.tiedUp.amount;
   // The last view's own figure would miss a top-up since then, and this device's credit once it has expired.
   const free = state.balance - lowest() - state.remaining - others - held;
-  return { others, free: noTopUps() || state.receiveOnly ? 0 : Math.max(0, free), held };
+  return { others, free: noTopUps() ? 0 : Math.max(0, free), held };
 }
 
 export function funds() {
   const page = { title: t.funds.title, back: "home", watch: () => [state.funds, state.remaining, state.payments, state.want] };
+  if (isLost()) return { ...page, body: notice("warn", t.history.lost) };
+  if (state.receiveOnly) return { ...page, body: notice("info", t.home.receiveOnly) };
   if (!state.funds) return { ...page, body: notice("info", t.funds.unknown) };
   const { set_limit: limit, advanced, dues_owed: dues, time, devices } = state.funds;
   const [tied, others] = [devices.filter(isTied), devices.filter(isOther)];
@@ -43,7 +51,7 @@ export function funds() {
     shares({ here: state.remaining, ...elsewhere() }),
     h("p.small.soft", {}, t.funds.moves),
     tied.length > 0 && section(t.funds.shares.held, list(tied.map((d) => deviceRow(d, whyTied(d)))), waysBack(state.tiedUp)),
-    !state.receiveOnly && list([carryRow()]),
+    list([carryRow()]),
     others.length > 0 && section(t.funds.shares.others, list(others.map((d) => deviceRow(d, until(d))))),
     unconfirmed.length > 0 && section(t.funds.unconfirmed, list(unconfirmed)),
     section(t.funds.account,
@@ -106,6 +114,15 @@ export function carry() {
   };
 }
 
+/** Why this device got less than it was set to have. */
+function whyShort() {
+  const { others, held } = elsewhere();
+  const cap = state.funds?.devices.find((d) => d.device === state.device)?.cap;
+  if (noTopUps()) return explain(noTopUps());
+  if (cap < state.want) return t.carry.capped(money(cap));
+  return others > 0 ? t.carry.short : held > 0 ? t.carry.tiedUp(money(held)) : t.carry.noMore;
+}
+
 /** Shows what came of a choice made at that time. The sync that carries it out may end while this is shown. */
 function carried(since) {
   const later = state.synced.began < since;
@@ -117,7 +134,7 @@ function carried(since) {
     body: [
       h("div.card", {}, verdict(...look, later ? t.carry.still : t.carry.now, h("p.figure", {}, money(state.remaining)))),
       later && notice("warn", t.carry.later),
-      short && notice("warn", state.stopped ? explain(state.stopped) : t.carry.short),
+      short && notice("warn", whyShort()),
       h("p.soft.centred", {}, carrying()),
       link("home", ".primary", t.done),
     ],

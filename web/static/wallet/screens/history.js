@@ -1,157 +1,120 @@
-// Past payments, and one payment with its receipt.
+// Past payments: the list, its search and its export.
 
 import { call } from "../../common/core.js";
 import { download, fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { facts, field, link, list, notice, section } from "../../common/widgets.js";
-import { dated, heading, money, time } from "../format.js";
+import { field, list, notice, section } from "../../common/widgets.js";
+import { heading, time } from "../format.js";
 import { t } from "../language.js";
-import { claimFact, codeCard, failure, form, knownName, paymentRow, paymentTitle, purpose, signedAmount, statusChip } from "../parts.js";
-import { doubtOf, explain, waitOf } from "../problems.js";
-import { go, lastList, present } from "../shell.js";
-import { change, onChange, state, update } from "../state.js";
-import { catchUp } from "../sync.js";
+import { failure, form, paymentRow } from "../parts.js";
+import { lastList } from "../shell.js";
+import { change, follow, refresh, state, update } from "../state.js";
+import { betweenSyncs, catchUp } from "../sync.js";
 
 const pageRows = 50;
+/** How many pages a search fetches from the nodes before it asks whether to go on. Each is about 100 KB of the member's data. */
+const pagesUnasked = 5;
 
-let searched = ""; // kept while a payment is looked at
-let justPaid; // this tab's last payment, with its receipt
+/**
+ * @typedef {{payments: any[], next?: {beyond?: boolean, date: number}, searching?: boolean, unreached?: boolean}} Results
+ * @typedef {{text: string, limit: number, pages: number, fetched: any[], results?: Results, place?: {top: number, link: string}}} Search
+ */
+
+/** @type {(text: string) => Search} */
+const searchFor = (text) => ({ text, limit: pageRows, pages: pagesUnasked, fetched: [] });
+
+let search = searchFor(""); // kept while a payment is looked at
+
+/** The payments that the history last showed. */
+export const listed = () => search.results?.payments ?? [];
+
+/**
+ * Takes steps until it has enough payments: through those on the device, and then through those that only the nodes keep, which are fetched once.
+ * @param {Search} asked
+ * @param {(results: Results) => boolean} goOn is told of each step but the last
+ * @returns {Promise<Results>}
+ */
+async function gather(asked, goOn) {
+  const { text, limit, pages, fetched } = asked;
+  const payments = [];
+  for (let after, page = 0; ; ) {
+    const step = () => call("search", { text, after, limit: limit - payments.length });
+    const found = after?.beyond ? (fetched[page++] ??= await step().catch(() => undefined)) : await step();
+    if (!found) return { payments, next: after, unreached: true };
+    payments.push(...found.payments);
+    after = found.next;
+    if (!after || payments.length >= limit || page >= pages || !goOn({ payments, next: after, searching: true })) return { payments, next: after };
+  }
+}
 
 export function history(_, signal) {
-  const results = h("div.stack");
-  let [limit, asked, shown] = [pageRows, 0, ""];
-  async function search() {
-    const number = ++asked;
-    const found = await call("search", { text: searched, limit }).catch((error) => ({ error }));
-    const facts = JSON.stringify([found, state.historyLacks, state.historyBehind]);
-    if (number < asked || facts === shown) return;
-    shown = facts;
-    fill(results, found.error ? failure(found.error) : rows(found, showMore));
+  if (lastList !== "history" || !search.place) search = searchFor(search.text);
+  const [found, end] = [h("div.stack.maybe-empty"), h("div.stack.maybe-empty", { role: "status" })];
+  const drawn = new Map();
+  /** A part that has not changed stays, and so keeps the keyboard's focus. */
+  function draw(part, facts, body) {
+    if (drawn.get(part) !== JSON.stringify(facts)) fill(part, body());
+    drawn.set(part, JSON.stringify(facts));
   }
-  function showMore() {
-    limit *= 2;
-    return search();
+  function show(results) {
+    const { payments, next, searching, unreached } = (search.results = results);
+    draw(found, [payments, state.names, state.historyLacks, state.historyBehind], () => [whatIsMissing(), rows(payments)]);
+    draw(end, [!payments.length, search.text && [search.text, next], !next, searching, unreached], () => ending(results, showMore));
   }
-  function oninput({ target }) {
-    [searched, limit] = [target.value, pageRows];
-    search();
+  async function ask() {
+    const asked = search;
+    const fresh = !asked.results; // or else its last results stay in view, until it has caught up with them
+    const isWanted = () => asked === search && !signal.aborted;
+    function goOn(results) {
+      if (isWanted() && fresh && results.payments.length >= asked.limit - pageRows) show(results);
+      return isWanted();
+    }
+    const results = await gather(asked, goOn);
+    return isWanted() ? { results, of: [asked.text, asked.limit, asked.pages, fresh, state.names, state.historyLacks, state.historyBehind] } : {};
   }
-  async function submit() {
-    let file = new Blob(["\ufeff"]); // the mark tells a spreadsheet that it is UTF-8
-    for (const span of await call("exportSpans")) file = new Blob([file, await call("export", { ...span, lacks: t.history.exportLacks })]); // a browser can keep a Blob on its disk
-    download(`tallyline-${state.account}.csv`, "text/csv", file);
+  function begin(next) {
+    search = next;
+    update({});
   }
-  search();
-  onChange(search, signal);
+  const showMore = () => begin({ ...search, limit: listed().length + pageRows, pages: search.fetched.length + pagesUnasked, results: undefined });
+  if (search.results) show(search.results);
+  follow(ask, ({ results }) => results && show(results), signal, (error) => fill(end, failure(error)));
+  signal.addEventListener("abort", () => (search.place = location.hash.startsWith("#payment/") ? { top: scrollY, link: location.hash } : undefined));
   catchUp();
   fetchOlder(signal);
   return {
     title: t.tabs.history,
     tab: "history",
-    aside: form({ label: [icon("download"), t.history.export], style: ".plain", submit }),
-    body: [field("search", t.history.search, { type: "search", value: searched, oninput }), results],
+    place: search.place,
+    aside: form({ label: [icon("download"), t.history.export], style: ".plain", submit: () => betweenSyncs(exportAll) }),
+    body: [field("search", t.history.search, { type: "search", value: search.text, oninput: ({ target }) => begin(searchFor(target.value)) }), found, end],
   };
 }
 
-/** Routine syncs fetch older payments too, but only a page at a time. */
-async function fetchOlder(signal) {
+async function exportAll() {
+  const { paid, received, isRefund } = t.payment;
+  const words = { ...t.kinds, ...t.status, paid, received, refund: isRefund, incomplete: state.stopped === "lost" ? t.history.lost : t.history.exportLacks, earlier: t.history.exportEarlier };
+  let [file, step] = [new Blob(), undefined]; // a browser can keep a Blob on its disk
+  do {
+    step = await call("export", { words, after: step?.next });
+    file = new Blob([step.head, file, step.rows]);
+  } while (step.next);
+  download(`tallyline-${state.account}.csv`, "text/csv", file);
+}
+
+/** Routine syncs fetch older payments too, but only while the wallet is left alone, and in a rush with no names. */
+export async function fetchOlder(signal) {
   while (state.historyLacks && !signal.aborted && (await change("fillHistory").catch(() => false)));
+  if (state.link === "idle" && (await call("fetchNames").catch(() => false))) await refresh().catch(reportError);
 }
 
-export const whatIsMissing = () => (state.historyBehind ? notice("info", t.history.behind) : state.historyLacks && notice("info", t.history.lacks));
+export const whatIsMissing = () => (state.stopped === "lost" ? notice("warn", t.history.lost) : state.historyBehind ? notice("info", t.history.behind) : state.historyLacks && notice("info", t.history.lacks));
 
-function rows({ payments, more }, showMore) {
-  const days = [...Map.groupBy(payments, (p) => heading(p.time))];
-  return [
-    whatIsMissing(),
-    days.map(([date, payments]) => section(date, list(payments.map((p) => paymentRow(p, time))))),
-    !days.length && h("p.card.soft", { role: "status" }, searched ? t.history.noMatch : t.history.empty),
-    more && h("button.button", { onclick: showMore }, t.history.more),
-  ];
+const rows = (payments) => [...Map.groupBy(payments, (p) => heading(p.time))].map(([date, payments]) => section(date, list(payments.map((p) => paymentRow(p, time)))));
+
+/** @param {Results} results */
+function ending({ payments, next, searching, unreached }, showMore) {
+  if (!next) return !payments.length && h("p.card.soft", {}, search.text ? t.history.noMatch : t.history.empty);
+  const reach = search.text && next.date > 0 && h("p.small.soft.centred", { "aria-hidden": searching && "true" }, t.history.searchedTo(heading(next.date * 1000)));
+  return [reach, unreached && notice("info", t.history.needsSignal), !searching && h("button.button", { onclick: showMore }, search.text ? t.history.further : t.history.more)];
 }
-
-/** Makes a screen about one payment. The state has only the newest, and not what is left to refund or was made good, so it may be looked up first. */
-export const aboutPayment = (screen, lookUp = false) => (id, signal) => {
-  const known = () => state.payments.find((p) => p.id === id);
-  if (known() && !lookUp && !(known().incoming && known().status === "refused")) return screen(known(), signal, known);
-  // The address changes a moment before the signal aborts, and the member may be on the way to another screen.
-  const left = () => signal.aborted || location.hash.split("/").slice(1).join("/") !== id;
-  call("payment", { id }).then((p) => signal.aborted || present(screen, p), () => left() || go("history"));
-  return { title: t.tabs.history };
-};
-
-/** For a payment or receipt that may have been saved. Only a fresh start can tell, so this offers no way to try again, and a reload leads to the history. */
-export function unsure({ title, words }) {
-  window.history.replaceState(null, "", "#history");
-  return { title, body: [notice("bad", words), h("button.button.primary", { onclick: () => location.reload() }, t.payment.reopen)] };
-}
-
-/** Shows a payment that was just saved. It reads nothing, since the storage may have failed since. */
-export function showPaid({ account, amount, name, note, refund, stranger }, paid) {
-  const { id, seq, owed, remaining } = (justPaid = paid);
-  if (!state.payments.some((p) => p.id === id && !p.incoming)) {
-    const made = { id, kind: "spend", incoming: false, other: account, name, unproven: stranger, amount, time: Date.now(), note, refund: Boolean(refund), status: "saved", owed, receipt: seq };
-    update({ payments: [made, ...state.payments], remaining, balance: state.balance - amount });
-  }
-  go(`payment/${id}`);
-}
-
-export const payment = aboutPayment(details);
-
-function details(p, signal, watch) {
-  const { id } = p;
-  const receipt = p.receipt && (p.receipt === justPaid?.seq ? justPaid.receipt : call("receipt", { seq: p.receipt }));
-  const refund = p.incoming && h("div", { hidden: true });
-  if (refund) call("payment", { id }).then((p) => refund.replaceWith(...refunds(p).filter(Boolean)), () => {}); // the rest of the screen stands without it
-  return {
-    title: p.incoming ? t.payment.received : t.payment.paid,
-    back: lastList,
-    watch,
-    body: [
-      h("div.verdict", {},
-        h(p.status === "refused" ? "p.figure.struck" : "p.figure", {}, signedAmount(p)),
-        h("div.spread", {}, h("h2", {}, paymentTitle(p)), statusChip(p.status)),
-      ),
-      receipt && [h("p.soft.centred", {}, t.payment.showReceipt), codeCard(receipt, t.payment.receiptLabel, signal)],
-      receipt && h("div.pair", {}, link("home", ".primary", t.done), link("pay", "", t.payment.another)),
-      statusNotice(p),
-      p.owed > 0 && notice("warn", p.receipt && p.status === "saved" ? t.pay.rest(money(p.owed)) : t.payment.owed(money(p.owed))),
-      facts(
-        p.kind === "spend" && [p.incoming ? t.payment.from : t.payment.to, p.other],
-        [t.payment.when, dated(p.time)],
-        purpose(p) && [t.reference, purpose(p)],
-        p.kind === "spend" && [t.payment.number, id.replace(/b+$/, "")], // the sides of a fork have one number
-        claimFact(p),
-      ),
-      p.request && p.note && h("p.small.soft", {}, t.till.noteStays),
-      refund,
-      p.kind === "spend" && !p.unproven && link(`rename/${id}`, ".plain", t.payment.rename),
-    ],
-  };
-}
-
-const refunds = ({ id, amount, excess, refunded, refundable, noRefund }) => [
-  excess > 0 && notice("warn", t.payment.excess(money(excess))),
-  refunded && facts([t.takings.refunded, money(refunded)]),
-  refunded > amount && notice("warn", t.payment.overRefunded(money(refunded - amount))),
-  noRefund && !state.receiveOnly && h("p.soft", {}, explain(noRefund)),
-  refundable && !state.receiveOnly && link(`refund/${id}`, "", icon("refund"), t.payment.refund),
-];
-
-function statusNotice({ status, incoming, reason, waits }) {
-  if (reason === "made_good") return notice("info", t.payment.madeGood);
-  if (status === "refused") return notice("bad", explain(reason));
-  if (waits && status !== "confirmed") return notice("warn", status === "pending" && doubtOf(reason) === "maybeRepeated" && `${t.problems.maybeRepeated} `, t.problems[waitOf(waits)]);
-  if (status === "pending") return notice("warn", t.problems[doubtOf(reason)]);
-  if (status === "confirmed") return notice("good", t.payment.confirmed);
-  return notice("info", incoming ? t.receive.whatNext : t.payment.saved);
-}
-
-export const rename = aboutPayment(({ id, other: account }) => {
-  const submit = async ({ name }) => {
-    await change("rename", { account, name });
-    go(`payment/${id}`);
-  };
-  const fields = field("name", t.payment.nameFor(account), { autofocus: true, value: knownName(account), hint: t.payment.nameHint });
-  return { title: t.payment.rename, back: `payment/${id}`, body: form({ fields, label: t.save, submit }) };
-});

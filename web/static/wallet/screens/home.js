@@ -3,6 +3,7 @@
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { chip, link, list, notice, section } from "../../common/widgets.js";
+import { dateAdvice } from "../clock.js";
 import { dayMs, deadline, money } from "../format.js";
 import { t } from "../language.js";
 import { useUpdate } from "../offline.js";
@@ -10,13 +11,15 @@ import { badNews, brand, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { state } from "../state.js";
 import { sync } from "../sync.js";
-import { elsewhere, lowest, whyStopped } from "./funds.js";
+import { elsewhere, isLost, lowest, whyStopped } from "./funds.js";
 import { installNotice } from "./install.js";
 
 const warnDaysBefore = 4;
-const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], behind: ["info", "sync"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
+const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], date: ["warn", "clock"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
 
 const daysLeft = () => Math.floor((state.expires - Date.now()) / dayMs);
+
+const doubtsDate = () => ["offline", "silent"].includes(state.link) && dateAdvice();
 
 export function home() {
   const recent = state.payments.slice(0, 4).map((payment) => paymentRow(payment));
@@ -26,12 +29,14 @@ export function home() {
     tab: "home",
     watch: () => [state, daysLeft()],
     body: [
+      doubtsDate() && notice("warn", dateAdvice()),
+      state.unreadable && notice("bad", state.unreadable === "not_saved" ? t.problems.noRoomToUpdate : explain(state.unreadable)),
       stoppage(),
       state.dropped && link("rejoin", "", t.rejoin.title),
-      purse(),
+      !isLost() && (state.receiveOnly ? staffPurse() : purse()),
       actions(),
       warnings(),
-      section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
+      !state.unreadable && section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
     ],
   };
 }
@@ -42,12 +47,22 @@ function actions() {
   return h("div.pair.actions", {}, link("pay", ".primary", icon("out"), t.home.pay), getPaid(""));
 }
 
+/** @returns {string} a key of `linkLooks` */
+function linkToShow() {
+  if (doubtsDate()) return "date";
+  if (state.link !== "idle") return state.link;
+  return isLost() ? "lost" : state.historyBehind ? "behind" : "idle";
+}
+
 function syncButton() {
-  const link = state.link === "idle" && state.historyBehind ? "behind" : state.link;
+  const link = linkToShow();
   const label = t.link[link];
   const props = { id: "sync", "aria-label": t.home.syncNow(label), onclick: () => sync({ handIn: true }) };
   return h("button.button.plain.sync", props, chip(...linkLooks[link], label));
 }
+
+/** A till for staff shows no more of the account than its sales. */
+const staffPurse = () => h("section.purse", {}, h("p", {}, t.home.receiveOnly), h("a.spread", { href: "#takings" }, t.takings.title, icon("next")));
 
 function purse() {
   const line = (label, amount, sign) => amount > 0 && h("div.spread", {}, h("dt", {}, label), h("dd.figure", {}, money(amount, sign)));
@@ -64,7 +79,7 @@ function purse() {
     h("h2", {}, t.home.balance),
     h("p.figure", {}, h("span", { id: "balance" }, state.funds ? money(state.balance) : "…"), h("small", {}, t.unit)),
     state.funds?.set_limit > 0 && h("p.small", {}, t.home.downTo(money(-state.funds.set_limit))),
-    state.receiveOnly ? h("p.can-pay", {}, t.home.receiveOnly) : h("div.can-pay", {},
+    h("div.can-pay", {},
       h("h2", {}, t.home.canSpend),
       h("p.figure", { id: "remaining" }, money(state.remaining)),
       state.remaining > 0 && h("p.small", {}, t.home[state.worksOffline ? "until" : "untilWithSignal"](deadline(state.expires))),
@@ -81,7 +96,8 @@ function whyNoMore() {
   if (state.funds && state.balance <= lowest()) return t.home.atLimit(money(lowest()));
   if (state.remaining > 0 || state.want === 0) return undefined;
   const { others, free, held } = elsewhere();
-  return others + held > 0 && !free && !state.unconfirmed ? t.home.elsewhere : t.home.notSynced;
+  if (free || state.unconfirmed || others + held === 0) return t.home.notSynced;
+  return others > 0 ? t.home.elsewhere : t.home.allTiedUp;
 }
 
 /** Why the device cannot pay, or gets no more. It goes above the figures, where the smallest screen shows it. */
@@ -92,14 +108,14 @@ function stoppage() {
 }
 
 function warnings() {
-  const newlyTied = state.tiedUp.amount > 0 && state.tiedUp.from > state.funds.time;
+  const newlyTied = !isLost() && state.tiedUp.amount > 0 && state.tiedUp.from > state.funds.time;
   const expiring = state.remaining > 0 && daysLeft() < warnDaysBefore;
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
   return [
     badNews(),
     (state.mayHaveExpired || state.clockSlow) && notice("warn", t.problems.clock),
     expiring && notice("warn", t.problems.expiring(daysLeft())),
-    owed > 0 && notice("warn", t.problems.owed(money(owed))),
+    owed > 0 && !isLost() && notice("warn", t.problems.owed(money(owed))),
     newlyTied && notice("info", t.problems.tiedUp(money(state.tiedUp.amount)), " ", h("a", { href: "#funds" }, t.funds.link)),
     state.worksOffline === false && notice("warn", t.problems.notKept),
     installNotice(),

@@ -4,6 +4,7 @@ import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { choices, field, link, notice } from "../../common/widgets.js";
+import { dateAdvice } from "../clock.js";
 import { money } from "../format.js";
 import { language, languages, t } from "../language.js";
 import { askToKeepData } from "../offline.js";
@@ -41,7 +42,10 @@ function joinScreen(invited) {
   const words = invited ? t.join.invited : t.join.restore;
   return (key, signal) => {
     if (key) return nameDevice({ key, invited });
-    const use = async (text) => present(nameDevice, await call("readKey", { key: text, invited }));
+    const use = (text) => call("readKey", { key: text, invited }).then(
+      (scanned) => present(nameDevice, scanned),
+      (error) => (error.code === "is_sheet" ? present(whoseSheet, text) : Promise.reject(error)),
+    );
     return { title: words.title, back: "home", body: scanner({ prompt: words.prompt, use, signal }) };
   };
 }
@@ -49,11 +53,24 @@ function joinScreen(invited) {
 export const invited = installFirst(joinScreen(true));
 export const restore = installFirst(joinScreen(false));
 
-function nameDevice({ key, invited }) {
-  const old = !invited && oldDevices(key);
+/**
+ * Words that were given as an invitation are a recovery sheet's. They are safe to use only if nobody else has them.
+ * @param {string} key
+ */
+function whoseSheet(key) {
+  const submit = async () => present(nameDevice, await call("readKey", { key, invited: false }));
+  return {
+    title: t.join.restore.title,
+    back: "home",
+    body: [h("p", {}, t.join.isSheet), form({ label: t.join.ownSheet, submit }), notice("warn", t.join.sentSheet)],
+  };
+}
+
+function nameDevice({ key, invited, devices = undefined }) {
+  const old = !invited && oldDevices(key, devices);
   const submit = async ({ name, online, receiveOnly, ...ticked }) => {
     const replaces = Object.values(ticked).map(Number);
-    if (old && !replaces.length && (await old.fillAllPlaces())) throw Object.assign(new Error(), { code: "too_many_devices" });
+    if (old && !replaces.length) await old.checkNoneIsReplaced();
     await change("join", { key, invited, name, online: Boolean(online), receiveOnly: Boolean(receiveOnly), replaces });
     go("home");
     askToKeepData();
@@ -63,7 +80,8 @@ function nameDevice({ key, invited }) {
   // Both choices start off. "Always has signal" cut refusals in town from 3.58% to 1.07%
   // (journal/grant-sizing.md), but the device then carries little, so it is only for one that does. receiveOnly
   // keeps staff from spending, and from refunding; its gain was not measured (journal/market-day.md).
-  const fields = [nameField(), others, signalChoice(false), old && choices(t.join.staff, "checkbox", [{ name: "receiveOnly", ...t.join.receiveOnly }], t.till.printAgain)];
+  const staff = { name: "receiveOnly", ...t.join.receiveOnly, ...(state.rules < 2 && { detail: t.join.seesAll }) };
+  const fields = [nameField(), others, signalChoice(false), old && choices(t.join.staff, "checkbox", [staff], t.till.printAgain)];
   return { title: t.join.nameTitle, back: "home", body: form({ fields, label: t.join.start, submit }) };
 }
 
@@ -77,25 +95,35 @@ function nameField() {
 }
 
 /** Offers the account's devices for replacing, the longest unused first, once the committee has listed them. */
-function oldDevices(key) {
+function oldDevices(key, known) {
   const place = h("div", { hidden: true });
   const option = (d) => ({ name: `device-${d.device}`, value: d.device, label: deviceName(d), detail: `${lastUsed(d)} · ${t.join.carries(money(d.escrow))}` });
   const isFull = (devices) => devices.filter((d) => !d.lost).length >= maxDevices;
-  async function list() {
-    const devices = (await call("devicesOf", { key })).sort((a, b) => (a.used ?? 0) - (b.used ?? 0));
-    fill(place, choices(t.join.replaces, "checkbox", devices.map(option), isFull(devices) ? t.join.full : t.join.replacesHint));
-    place.hidden = devices.length === 0;
-    return devices;
+  let shown;
+  function show(devices) {
+    if (shown) return;
+    shown = devices.sort((a, b) => (a.used ?? 0) - (b.used ?? 0));
+    fill(place, choices(t.join.replaces, "checkbox", shown.map(option), isFull(shown) ? t.join.full : t.join.replacesHint));
+    place.hidden = shown.length === 0;
   }
-  let listed = list();
-  listed.catch(() => {}); // the form asks again, and shows why that fails
-  return { choices: place, fillAllPlaces: async () => isFull(await (listed = listed.catch(list))) };
+  const list = () => call("devicesOf", { key }).then(show);
+  if (known) show(known);
+  else list().catch(() => {}); // the form asks again, and shows why that fails
+
+  /** Ticking nothing is an answer only if the member has seen the question. */
+  async function checkNoneIsReplaced() {
+    const asked = Boolean(shown);
+    if (!asked) await list();
+    const code = isFull(shown) ? "too_many_devices" : !asked && shown.length > 0 && "not_asked";
+    if (code) throw Object.assign(new Error(), { code });
+  }
+  return { choices: place, checkNoneIsReplaced };
 }
 
 export function enrolling() {
   const stuck = Boolean(state.syncError);
   const progress = stuck
-    ? verdict("warn", "alert", t.join.stuck, h("p", {}, state.syncError === "unavailable" ? t.join.needsSignal : explain(state.syncError)))
+    ? verdict("warn", "alert", t.join.stuck, h("p", {}, state.syncError === "unavailable" ? [t.join.needsSignal, " ", dateAdvice()] : explain(state.syncError)))
     : verdict("good", "sync", t.join.working, h("p.soft", {}, t.join.needsSignal));
   return {
     title: t.join.working,

@@ -62,7 +62,7 @@ export function locked(_, signal) {
 function bySheet(signal) {
   const use = async (sheet) => {
     await unlock({ sheet }).catch((error) => Promise.reject(problemOf(error.code) === "oldPaper" ? { code: "wrong_sheet" } : error));
-    go("lock");
+    go("lock/new");
   };
   return [scanner({ prompt: t.join.restore.prompt, use, signal }), link("abandon", ".plain", t.lock.noSheet)];
 }
@@ -78,7 +78,8 @@ export function abandon() {
 
 export const forgotLock = (_, signal) => ({ title: t.lock.forgot, back: "home", body: bySheet(signal) });
 
-export function lock() {
+/** @param {string} [step] "new" after the recovery sheet has opened the wallet */
+export function lock(step) {
   const set = async (secret) => {
     await change("setLock", secret);
     go("settings");
@@ -89,10 +90,10 @@ export function lock() {
   mayHavePasskeys().then((may) => (withPasskey.hidden = !may));
   const fields = [secretField("passphrase", t.lock.new, { minlength: 4 }), secretField("again", t.lock.again)];
   return {
-    title: t.lock.title,
-    back: "settings",
+    title: step ? t.lock.chooseNew : t.lock.title,
+    back: step ? "home" : "settings",
     body: [
-      h("p", {}, t.lock.why),
+      step ? notice("warn", t.lock.stillLocked) : h("p", {}, t.lock.why),
       withPasskey,
       section(t.lock.typed, notice("info", t.lock.worth), form({ fields, label: t.save, style: "", submit: setTyped })),
       state.lock.kind && form({ label: t.lock.remove, style: ".plain", submit: () => set({}) }),

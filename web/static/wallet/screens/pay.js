@@ -6,14 +6,14 @@ import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
 import { moment, money, typed } from "../format.js";
 import { t } from "../language.js";
-import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf } from "../parts.js";
+import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf, screenName } from "../parts.js";
 import { explain, mayBeSaved } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { present } from "../shell.js";
-import { change, state } from "../state.js";
+import { change, changeAtOnce, state } from "../state.js";
 import { syncSoon } from "../sync.js";
 import { noTopUps } from "./funds.js";
-import { aboutPayment, showPaid, unsure } from "./history.js";
+import { aboutPayment, showPaid, unsure } from "./payment.js";
 
 export function pay(_, signal) {
   syncSoon(); // another of the account's devices may have paid a part
@@ -47,16 +47,17 @@ function recentPayees() {
 export const payTo = (account) => details({ account: account || undefined });
 
 function details(draft) {
+  const { entered = {} } = draft;
   async function submit(typed) {
     const filled = await call("draft", { draft, account: draft.account, ...typed });
     if (filled.amount > draft.most) throw Object.assign(new Error(), { code: "over_request" });
-    present(confirm, filled);
+    present(confirm, { ...filled, form: { ...draft, entered: typed } });
   }
   const fields = [
-    draft.account ? payee(draft) : field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric" }),
+    draft.account ? payee(draft) : field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric", value: entered.account }),
     draft.most > 0 && notice("info", (draft.reference ? t.pay.inParts : t.pay.ownCount)(money(draft.most))),
-    amountField(t.amount, { required: true, autofocus: true, hint: t.pay.available(money(state.remaining)) }),
-    !draft.reference && !draft.most && field("note", t.pay.note, { maxlength: 32 }),
+    amountField(t.amount, { required: true, autofocus: true, value: entered.amount, hint: t.pay.available(money(state.remaining)) }),
+    !draft.reference && !draft.most && field("note", t.pay.note, { maxlength: 32, value: entered.note }),
   ];
   return { title: t.pay.title, back: "pay", body: form({ fields, label: t.next, submit }) };
 }
@@ -70,13 +71,13 @@ export const refund = aboutPayment((original, signal) => {
     amountField(t.amount, { required: true, value: typed(original.refundable), hint: t.pay.refundUpTo(money(original.refundable)) }),
   ];
   return { title: t.payment.refund, back: `payment/${id}`, body: form({ fields, label: t.next, submit }) };
-}, true);
+});
 
 /** Only a name that the committee attests is the title. The member's own name for the account goes below it. */
 function payee({ account, stranger = false, name = stranger ? "" : attestedName(account) }) {
   const nickname = !stranger && knownName(account);
   const detail = [name && account, name ? t.pay.attested : t.pay.unattested, nickname && `“${nickname}”`];
-  return list([row({ badge: icon(name ? "shield" : "alert"), title: name || account, detail: detail.filter(Boolean).join(" · ") })]);
+  return list([row({ badge: icon(name ? "shield" : "alert"), title: (name && screenName(account, name)) || account, detail: detail.filter(Boolean).join(" · ") })]);
 }
 
 function confirm(draft, signal) {
@@ -91,6 +92,7 @@ function confirm(draft, signal) {
   return {
     title: t.pay.confirmTitle,
     back: "pay",
+    stepBack: draft.form && (() => present(details, draft.form)),
     body: [
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
       payee(draft),
@@ -104,6 +106,7 @@ function confirm(draft, signal) {
 
 function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
   const progress = h("div", { role: "status" });
+  const attempt = crypto.randomUUID();
   const submit = async () => {
     // Only a draft with the request's own amount still has its text. The request may have aged, or been paid in part, since it was read.
     const again = draft.text && (await call("readRequest", { text: draft.text }));
@@ -112,7 +115,7 @@ function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
     const waiting = draft.amount <= state.remaining ? t.gap.asking : t.gap.fetching(money(state.remaining));
     const slow = setTimeout(() => fill(progress, notice("info", waiting)), 500);
     try {
-      showPaid(draft, await change("pay", draft));
+      showPaid(draft, await changeAtOnce("pay", { ...draft, attempt }));
       syncSoon();
     } catch (error) {
       if (mayBeSaved(error.code)) return present(unsure, { title: t.pay.title, words: t.problems.maybePaid }); // even if it was called off
@@ -131,13 +134,15 @@ function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
   ];
 }
 
-function whyNot(draft, { expired, signal, fits, missing, free, others }) {
+function whyNot(draft, { expired, signal, fits, missing, free, others, tied_up: tiedUp }) {
   if (noTopUps()) return explain(noTopUps());
   if (expired && !signal) return t.problems.expired;
   const cap = state.funds?.devices.find((d) => d.device === state.device)?.cap;
-  if (cap < draft.amount) return t.problems.overLimit(money(Math.max(fits, cap)));
+  if (cap < draft.amount) return t.problems.overCap(money(cap));
   if (free >= missing) return t.problems.needsSignal(money(fits), money(missing));
   const all = others.reduce((sum, d) => sum + d.escrow, fits + free);
+  if (all < draft.amount && all + tiedUp >= draft.amount) return t.problems.restTiedUp(money(all), money(tiedUp));
+  if (all < draft.amount && tiedUp > 0) return t.problems.tiedUpAndOver(money(all), money(tiedUp));
   if (all < draft.amount) return t.problems.overLimit(money(all));
   const here = money(signal ? fits + free : fits);
   return others[0].escrow >= draft.amount ? t.problems.onOtherDevice(here, deviceName(others[0])) : t.problems.onNoOneDevice(here);

@@ -1,7 +1,7 @@
 // Getting paid: the request goes out as a QR code, and the receipt that comes back is checked offline.
 
 import { call } from "../../common/core.js";
-import { h } from "../../common/dom.js";
+import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { link, list, notice } from "../../common/widgets.js";
 import { chime, readyToChime } from "../chime.js";
@@ -11,9 +11,9 @@ import { codeCard, nameOf, paymentRow, verdict } from "../parts.js";
 import { doubtOf, explain, mayBeSaved, problemOf, waitOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
-import { change, onChange, state } from "../state.js";
+import { changeAtOnce, follow, state } from "../state.js";
 import { sync, syncSoon } from "../sync.js";
-import { unsure } from "./history.js";
+import { unsure } from "./payment.js";
 
 const startLength = 256 * 1024; // of a longer text, the program takes only what it needs
 const askEveryMs = 2000;
@@ -23,7 +23,7 @@ const readMs = 2000;
 
 const scanning = new EventTarget();
 let counting; // the last sale that was noticed, until it is shown
-let shown = []; // the numbers of its payments, once it is
+let shown = []; // the IDs of its payments, once it is
 let telling; // the last verdict, until it is noted as told
 
 /** Notes that a verdict was told, once it could be read. Until then, or if that fails, its receipt gets it again, with a warning. */
@@ -50,8 +50,6 @@ function timeToRead() {
 }
 
 const after = (ms, value) => new Promise((resolve) => setTimeout(resolve, ms, value));
-
-const number = (p) => p.id.replace(/b+$/, ""); // the b comes and goes, if another receipt has the same number
 
 /** The camera is on while the request shows, so that the stallholder has only to turn the phone. */
 export function showRequest(request, signal) {
@@ -82,37 +80,25 @@ function tookAsNew(checks, id) {
 
 /** When both phones have signal, the payment reaches the account by itself and needs no receipt. */
 async function noticePayment(request, checks, signal) {
-  const answers = () => state.payments.filter((p) => p.incoming && p.other !== state.account && p.request === request.reference);
-  const sum = (payments) => payments.reduce((total, p) => total + p.amount, 0);
-  const earlier = answers().map(number);
   let noticed = false;
-  function look(paid = 0) {
-    if (noticed || signal.aborted) return; // if it were counted twice, the sale would warn of itself
-    const parts = answers().filter((p) => p.status === "confirmed" && !earlier.includes(number(p)));
-    const amount = sum(parts);
-    if (!parts.length || amount < request.amount) return;
-    // The rest does not end a sale whose earlier parts are in doubt.
-    if (Math.max(paid, sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status)))) < request.whole) {
-      // They may only be too old for the list. If the program cannot say, the receipt still can.
-      call("paidTowards", request).then((total) => total >= request.whole && look(total), () => {});
-      return;
-    }
+  function count(arrived) {
+    if (!arrived || noticed) return; // if it were counted twice, the sale would warn of itself
     noticed = true;
-    // It is called good only once it can no longer pass for new, whether it is scanned or noticed, in any tab.
-    const show = async ({ counted, taken }) => {
-      // A receipt that this screen has just taken gets no verdict but this one. Any other may have had one already.
-      const again = counted || (await Promise.all(taken.map((id) => tookAsNew(checks, id)))).includes(false);
-      if (signal.aborted) return;
-      const over = request.amount > 0 ? amount - request.amount : 0;
-      // An old part of a bill can come back into the list, and must not pass for a further payment.
-      const further = request.amount > 0 && !request.whole && { answers, known: [...earlier, ...parts.map(number)] };
-      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request, again, over, further });
-      shown = parts.map(number);
-    };
-    const failed = () => signal.aborted || present(unsure, { title: t.till.title, words: t.problems.notNoted(money(amount)) }); // it is paid, whatever became of the write
-    counting = call("counted", { payments: parts }).then(show, failed);
+    const failed = () => signal.aborted || present(unsure, { title: t.till.title, words: t.problems.notNoted(money(arrived.amount)) }); // it is paid, whatever became of the write
+    counting = changeAtOnce("counted", request).then(show, failed);
   }
-  onChange(() => look(), signal);
+  // It is called good only once it can no longer pass for new, whether it is scanned or noticed, in any tab.
+  async function show(sale) {
+    if (!sale) return void (noticed = false); // another tab has just heard of a loss
+    const { payments, amount, counted, taken } = sale;
+    // A receipt that this screen has just taken gets no verdict but this one. Any other may have had one already.
+    const again = counted || (await Promise.all(taken.map((id) => tookAsNew(checks, id)))).includes(false);
+    if (signal.aborted) return;
+    const [{ other, name, time }] = payments;
+    present(kept, { outcome: "good", amount, from: other, name, time, confirmed: true, request, again, bill: request.reference });
+    shown = payments.map(({ id }) => id);
+  }
+  follow(() => call("arrived", request), count, signal);
   for (const end = Date.now() + askForMs; Date.now() < end; ) {
     await after(askEveryMs);
     if (signal.aborted) return;
@@ -132,14 +118,14 @@ function receiptScanner(request, signal, checks = []) {
     try {
       if (!signal.aborted) scanning.dispatchEvent(new Event("begun")); // a late frame from the camera is not the seller going on
       await telling;
-      const check = change("receive", { text, request }, whole.slice(startLength));
+      const check = changeAtOnce("receive", { text, request }, whole.slice(startLength));
       checks.push(check);
       const received = await check;
       await counting;
       if (!signal.aborted || shown.includes(received.id)) tell(received);
       if (signal.aborted) return; // the payment itself was noticed meanwhile, or the seller has left
-      present(received.parts ? inParts : kept, { ...received, request });
-      if (received.pending) sync({ handIn: true }).catch(() => {}); // the failure is in state.syncError
+      present(kept, { ...received, request });
+      if (received.doubt) sync({ handIn: true }).catch(() => {}); // the failure is in state.syncError
       else syncSoon();
     } catch (error) {
       if (error.code === "not_a_receipt") throw error; // some other code was in view: keep looking
@@ -163,81 +149,69 @@ const nextCustomer = (request, style = ".primary") =>
 
 const waiting = ({ waits, confirmed }) => waits && !confirmed && notice("warn", t.problems[waitOf(waits)]);
 
-/** Says how much too much a sale has brought. It adds further payments in place, since a second verdict would sound like a second sale. */
-function tooMuch({ over, further }, signal) {
-  if (!further) return over > 0 && notice("warn", t.problems.overpaid(money(over)));
-  const place = h("div", { role: "status" });
-  const later = new Map();
-  let said = 0;
-  function say() {
-    for (const p of further.answers()) if (p.status === "confirmed" && !further.known.includes(number(p))) later.set(number(p), p.amount);
-    const total = [...later.values()].reduce((sum, amount) => sum + amount, over);
-    if (total !== said) place.replaceChildren(notice("warn", t.problems.overpaid(money(total))));
-    said = total;
-  }
-  say();
-  onChange(say, signal);
+/** Says how much too much a bill has brought. It changes in place, since a second verdict would sound like a second sale. */
+function tooMuch({ bill }, signal) {
+  const place = h("div.maybe-empty", { role: "status" });
+  const say = (excess) => fill(place, excess > 0 && notice("warn", t.problems.overpaid(money(excess))));
+  if (bill) follow(() => call("excess", { reference: bill }), say, signal);
   return place;
 }
 
+/** A verdict is given afresh if its payment is refused, or once a doubt about it or its bill has ended. */
+function keepUnderReview(received, signal) {
+  const { request, again } = received;
+  const show = (now) => (now.outcome === "not_paid" ? present(bad, { request, code: now.reason }) : present(kept, { ...now, request, again }));
+  follow(() => call("review", received), (now) => now && show(now), signal);
+}
+
+/** The tone, the picture and the heading of a member.Outcome. */
+function lookOf({ outcome, again, parts }) {
+  const words = t.receive;
+  if (outcome === "not_new") return ["bad", "cross", words.repeated];
+  if (parts?.due > 0) return ["warn", "clock", words.parts.due];
+  const warning = { doubted: words.pending, partial: words.pending, refund: words.refund, own_money: words.own, unasked: words.unasked, surplus: words.parts.surplus }[outcome];
+  if (outcome !== "good" || again) return ["warn", "alert", warning ?? words.once];
+  // A payer can name any old bill, and any amount as due. So only what the till knows that it asked is called paid in full.
+  return ["good", "check", parts && !parts.claimed ? words.parts.full : words.goodDetail];
+}
+
+/** The large figure of a bill's last part is that receipt's own, since the other parts may have bought goods already. */
+function figuresOf({ outcome, amount, price, from, name, time, unproven, doubt, parts }) {
+  const payer = h("p.soft", {}, `${t.receive.from(unproven ? from : nameOf(from, name))} · ${moment(time)}`);
+  if (outcome === "not_new") return [h("p.figure", {}, money(amount)), payer];
+  if (price) return [h("p.figure.two", {}, t.receive.ofPrice(money(amount), money(price))), payer];
+  if (!parts) return [h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), payer];
+  const sum = t.receive.parts.sum(money(amount), money(parts.paid), money(parts.asked), parts.parts);
+  return [h("p.figure", {}, parts.due > 0 ? money(parts.due) : money(amount, "+")), h("p.soft", {}, sum)];
+}
+
+function adviceOn(received, signal) {
+  const { outcome, doubt, again, refund, own, unasked, price, confirmed, parts } = received;
+  if (outcome === "not_new") return notice("warn", t.problems.counted);
+  const unchecked = parts?.pending > 0 && `${t.receive.parts.pending(money(parts.pending))} `;
+  const mismatch = refund ? t.problems.refund : own ? t.problems.own : price ? t.problems.notThePrice(money(price)) : unasked && t.problems.unasked;
+  return [
+    again && notice("warn", t.problems.countOnce),
+    tooMuch(received, signal),
+    (doubt || unchecked) && notice("warn", unchecked, t.problems[doubtOf(received)]),
+    waiting(received),
+    mismatch && notice("warn", mismatch),
+    outcome === "good" && !again && !parts && notice("info", confirmed ? t.payment.confirmed : t.receive.whatNext),
+  ];
+}
+
 function kept(received, signal) {
-  const { amount, from, name, time, pending, unproven, unasked, refund, own, needsPayer, confirmed, request, again } = received;
-  const doubt = (pending || needsPayer) && doubtOf(pending);
-  // Being confirmed does not show that a receipt is new, unless it answers the request that was just made.
-  const settles = doubt === "yourTerms" || (doubt === "cannotCheck" && request && !unasked);
-  // A part comes here only if its bill could not be added up, and being confirmed does not make it the whole.
-  const onlyPart = settles && request?.amount > 0 && !unasked && amount !== (request.whole ?? request.amount);
-  if (settles && !onlyPart) whenConfirmed(received, () => present(kept, { ...received, pending: "", needsPayer: false, confirmed: true }), signal);
-  const warning = doubt ? t.receive.pending : refund ? t.receive.refund : own ? t.receive.own : unasked ? t.receive.unasked : again && t.receive.once;
-  const look = warning ? ["warn", "alert", warning] : ["good", "check", t.receive.goodDetail];
-  const detail = `${t.receive.from(unproven ? from : nameOf(from, name))} · ${moment(time)}`;
+  const { request, ticket, parts } = received;
+  const asksRest = parts?.due > 0 && received.outcome !== "not_new";
+  const [tone, picture, heading] = lookOf(received);
+  if (ticket) keepUnderReview(received, signal);
   return {
     title: t.till.title,
     body: [
-      outcome(...look, h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), h("p.soft", {}, detail)),
-      again && notice("warn", t.problems.countOnce),
-      tooMuch(received, signal),
-      doubt && notice("warn", t.problems[doubt]),
-      onlyPart && notice("warn", t.problems.notAddedUp),
-      waiting(received),
-      refund ? notice("warn", t.problems.refund) : own ? notice("warn", t.problems.own) : unasked && notice("warn", t.problems.unasked),
-      !warning && notice("info", confirmed ? t.payment.confirmed : t.receive.whatNext),
-      nextCustomer(request),
-      link("home", ".plain", t.done),
-    ],
-  };
-}
-
-/** A forged receipt can borrow a real payment's number, so the rest must match too. */
-function whenConfirmed({ id, amount, time, request }, act, signal) {
-  const isIt = (p) => p.id === id && p.amount === amount && p.payersDate === time && (!request || p.request === request.reference);
-  onChange(() => state.payments.some((p) => isIt(p) && p.status === "confirmed") && act(), signal);
-}
-
-/** The sum of a request's parts so far, and the request for the rest. */
-function inParts(received, signal) {
-  const { request, amount, pending: why, needsPayer, again, parts: { asked, paid, pending, due, parts, next, surplus, claimed } } = received;
-  const words = t.receive.parts;
-  const doubtful = pending > 0 || why || needsPayer;
-  if (doubtful && request && ["yourTerms", "cannotCheck"].includes(doubtOf(why))) {
-    const settled = { ...received, pending: "", needsPayer: false, waits: "", parts: { ...received.parts, paid: paid + pending, pending: 0 } };
-    const confirmed = () => state.payments.filter((p) => p.incoming && p.request === request.reference && p.status === "confirmed");
-    whenConfirmed(received, () => confirmed().reduce((sum, p) => sum + p.amount, 0) >= paid + pending && present(inParts, settled), signal);
-  }
-  // A payer can name any old bill, and any amount as due. So only what the till knows that it asked is
-  // called paid in full, and the large figure is this receipt's: the other parts may have bought goods already.
-  const warning = doubtful ? t.receive.pending : surplus ? words.surplus : again && t.receive.once;
-  const look = due > 0 ? ["warn", "clock", words.due] : warning ? ["warn", "alert", warning] : ["good", "check", claimed ? t.receive.goodDetail : words.full];
-  return {
-    title: t.till.title,
-    body: [
-      outcome(...look, h("p.figure", {}, due > 0 ? money(due) : money(amount, "+")), h("p.soft", {}, words.sum(money(amount), money(paid), money(asked), parts))),
-      again && notice("warn", t.problems.countOnce),
-      paid > asked && notice("warn", t.problems.overpaid(money(paid - asked))),
-      doubtful && notice("warn", pending > 0 && `${words.pending(money(pending))} `, t.problems[doubtOf(why)]),
-      waiting(received),
-      due > 0 && h("button.button.primary", { onclick: () => present(showRequest, { ...next, whole: asked }) }, words.askRest),
-      nextCustomer(request, due > 0 ? "" : ".primary"),
+      outcome(tone, picture, heading, figuresOf(received)),
+      adviceOn(received, signal),
+      asksRest && h("button.button.primary", { onclick: () => present(showRequest, parts.next) }, t.receive.parts.askRest),
+      nextCustomer(request, asksRest ? "" : ".primary"),
       link("home", ".plain", t.done),
     ],
   };

@@ -93,11 +93,12 @@ export function pause(_, signal) {
 export function reportLost(id) {
   const device = state.funds?.devices.find((d) => String(d.device) === id);
   if (!device) return settings();
-  const next = () => present(withSheet, { title: t.lost.title, method: "reportLost", args: { device: device.device }, next: "funds" });
+  const risk = state.receiveOnly ? t.lost.unknownRisk : t.lost.risk(money(device.escrow + (device.given_back ?? 0)));
+  const next = () => present(withSheet, { title: t.lost.title, method: "reportLost", args: { device: device.device }, next: state.receiveOnly ? "settings" : "funds" });
   return {
     title: t.lost.title,
     back: "settings",
-    body: [paragraphs(t.lost.what(deviceName(device), money(device.escrow + (device.given_back ?? 0)))), h("button.button.danger", { onclick: next }, t.lost.next)],
+    body: [paragraphs([t.lost.what(deviceName(device)), risk]), h("button.button.danger", { onclick: next }, t.lost.next)],
   };
 }
 

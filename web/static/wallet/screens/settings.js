@@ -1,9 +1,10 @@
 // The account's devices, this device's own settings, and the screen for a wallet that cannot start.
 
+import { isCapPending, isCapped } from "../../common/cap.js";
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { choices, facts, link, list, notice, row, section } from "../../common/widgets.js";
-import { moment, money } from "../format.js";
+import { deadline, moment, money } from "../format.js";
 import { chooseLanguage, language, languages, t } from "../language.js";
 import { brand, deviceName, form, lastUsed, signalChoice } from "../parts.js";
 import { explain } from "../problems.js";
@@ -44,7 +45,7 @@ export function settings() {
 }
 
 function deviceRow(d) {
-  const detail = [d.device === state.device ? t.settings.thisOne : lastUsed(d), d.main && t.main.mark].filter(Boolean).join(" · ");
+  const detail = [d.device === state.device ? t.settings.thisOne : !state.receiveOnly && lastUsed(d), d.main && t.main.mark, isCapPending(d) && t.cap.pending].filter(Boolean).join(" · ");
   return row({ address: `device/${d.device}`, badge: icon("phone"), title: deviceName(d), detail });
 }
 
@@ -58,7 +59,8 @@ export function device(id) {
     back: "settings",
     watch: find,
     body: [
-      facts([t.settings.carries, money(own ? state.remaining : d.escrow)], [t.main.mark, d.main ? t.yes : t.no]),
+      facts(!state.receiveOnly && [t.settings.carries, money(own ? state.remaining : d.escrow)], [t.main.mark, d.main ? t.yes : t.no], isCapped(d) && [isCapPending(d) ? t.cap.pending : t.cap.title, money(d.cap)]),
+      isCapPending(d) && notice("warn", t.cap.notHeard(money(d.escrow), deadline(d.expires))),
       h("p", {}, d.receive_only ? t.home.receiveOnly : t.main.what),
       !d.main && !d.receive_only && !state.receiveOnly && makeMain(d.device, "settings"),
       !own && link(`reportLost/${id}`, "", t.lost.title),

@@ -10,21 +10,25 @@ import { t } from "../language.js";
 import { amountField, codeCard, failure, form, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { present } from "../shell.js";
-import { change, onChange, state } from "../state.js";
+import { change, changeAtOnce, follow, state } from "../state.js";
 import { catchUp } from "../sync.js";
 import { whyStopped } from "./funds.js";
-import { whatIsMissing } from "./history.js";
+import { fetchOlder, whatIsMissing } from "./history.js";
 import { notKept } from "./install.js";
 import { showRequest } from "./receive.js";
 
-const takingsOf = (daysAgo) => call("takings", { from: midnight(-daysAgo), to: midnight(1 - daysAgo) });
+const listedSales = 50;
+
+const spanOf = (daysAgo) => ({ from: midnight(-daysAgo), to: midnight(1 - daysAgo) });
+
+const takingsOf = (daysAgo) => call("takings", spanOf(daysAgo));
 
 const noteField = (hint) => field("note", t.pay.note, { maxlength: 60, hint });
 
 export function getPaid(_, signal) {
   async function submit(typed) {
     readyToChime();
-    present(showRequest, await change("request", typed));
+    present(showRequest, await changeAtOnce("request", typed));
   }
   // The pad stands in for the phone's keyboard, which would cover the button.
   const amount = amountField(t.amount, { autofocus: true, inputmode: "none" });
@@ -44,25 +48,11 @@ export function getPaid(_, signal) {
   };
 }
 
-let busyDay; // the last on which there were too many sales to add up
-
-/** Adding up thousands of sales before each new one would slow a cheap phone, so a very busy stall gets only the link. */
 function today(signal) {
   const button = link("takings", ".plain.today", t.takings.today);
-  const show = (total) => fill(button, t.takings.today, total !== undefined && h("span.chip.good.figure", {}, money(total)));
-  let shown;
-  async function look() {
-    const day = midnight(0);
-    const facts = JSON.stringify([day, state.payments, state.historyLacks, state.historyBehind]);
-    if (facts === shown) return;
-    shown = facts;
-    if (busyDay === day || state.historyLacks || state.historyBehind) return show();
-    const { total, sales } = await takingsOf(0).catch((error) => (reportError(error), {}));
-    if (sales >= 1000) busyDay = day;
-    if (facts === shown) show(total);
-  }
-  look();
-  onChange(look, signal);
+  const ask = async () => (state.historyLacks || state.historyBehind ? null : (await takingsOf(0)).total);
+  const show = (total) => fill(button, t.takings.today, total !== null && h("span.chip.good.figure", {}, money(total)));
+  follow(ask, show, signal, () => show(null));
   return button;
 }
 
@@ -99,22 +89,25 @@ function printed({ text, amount, note }, signal) {
   };
 }
 
-export function takings(argument) {
+export function takings(argument, signal) {
   const daysAgo = Math.max(0, parseInt(argument) || 0);
   const place = h("div.stack");
   catchUp();
-  takingsOf(daysAgo).then(sums, failure).then((body) => fill(place, body));
+  if (state.historyLacks) fetchOlder(signal);
+  const ask = () => Promise.all([takingsOf(daysAgo), call("search", { ...spanOf(daysAgo), trade: true, limit: listedSales })]);
+  follow(ask, ([totals, found]) => fill(place, sums(totals, found)), signal, (error) => fill(place, failure(error)));
   const days = h("div.pair", {}, link(`takings/${daysAgo + 1}`, ".plain", t.takings.earlier), daysAgo > 0 && link(`takings/${daysAgo - 1}`, ".plain", t.takings.later));
   return {
     title: daysAgo ? day(midnight(-daysAgo)) : t.takings.title,
     back: "getPaid",
     lists: `takings/${daysAgo}`,
-    watch: () => [midnight(0), state.payments, state.historyLacks, state.historyBehind],
+    watch: () => [midnight(0), state.historyLacks, state.historyBehind],
     body: [whatIsMissing(), place, days],
   };
 }
 
-function sums({ total, confirmed, waiting, unchecked, refunded, sales, payments }) {
+function sums({ total, confirmed, waiting, unchecked, refunded, sales, partial }, { payments, next }) {
+  if (partial) return [notice("info", t.takings.notKept), link("history", ".plain", t.tabs.history)];
   return [
     h("section.purse.closed", {}, h("h2", {}, t.takings.sales(sales)), h("p.figure", {}, money(total), h("small", {}, t.unit))),
     facts(
@@ -124,6 +117,6 @@ function sums({ total, confirmed, waiting, unchecked, refunded, sales, payments 
       unchecked > 0 && [t.takings.unchecked, money(unchecked)],
     ),
     payments.length > 0 && list(payments.map((p) => paymentRow(p, time))),
-    payments.length < sales && link("history", ".plain", t.takings.rest),
+    next && link("history", ".plain", t.takings.rest),
   ];
 }

@@ -1,0 +1,319 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// An outage is a network whose rush lasts for a time by the simulated clock. Its shop has a receipt from each of two payers.
+type outage struct {
+	*network
+	shop, payer, gone member
+	ends, ledgerAt    time.Time
+
+	// wait is how the shop's first node ends a wait. The other nodes, and that one if this is nil, are honest.
+	wait  func(context.Context, Wait) (Advice, error)
+	first protocol.Node
+	// frozen says that only a command makes a block, and slow that no read ends.
+	frozen, slow        bool
+	waits, reads, syncs int
+	beforeSync          func()
+}
+
+func newOutage(n *network, lasts time.Duration) *outage {
+	o := &outage{network: n, shop: n.newMember(1000), payer: n.newMember(1000), gone: n.newMember(10)}
+	fixture.Must(o.shop.Receive(o.payer.pay(o.shop, 7)))
+	fixture.Must(o.shop.Receive(o.gone.pay(o.shop, 3)))
+	n.rush()
+	o.ends, o.ledgerAt = time.Now().Add(lasts), time.Now()
+	return o
+}
+
+// catchUp brings the ledger to the present.
+func (o *outage) catchUp() {
+	if passed := time.Since(o.ledgerAt); !time.Now().Before(o.ends) {
+		o.Pass(passed + time.Second)
+	} else if passed > 2*time.Second {
+		o.Pass(passed - 2*time.Second)
+		o.rush()
+	}
+	o.ledgerAt = time.Now()
+}
+
+func (o *outage) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
+	o.catchUp()
+	if o.syncs++; o.beforeSync != nil {
+		o.beforeSync()
+	}
+	return o.network.Submit(ctx, node, command, epoch)
+}
+
+func (o *outage) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
+	if o.slow {
+		return nil, throttle.Sleep(ctx, never)
+	} else if o.reads++; !o.frozen {
+		o.catchUp()
+	}
+	return o.network.Read(ctx, node, query)
+}
+
+func (o *outage) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advice, error) {
+	if o.waits++; o.waits == 1 {
+		o.first = node
+	}
+	if wait.For = min(wait.For, LongestCall); o.wait != nil && node.Key == o.first.Key {
+		return o.wait(ctx, wait)
+	} else if left := time.Until(o.ends); left <= wait.For {
+		return Advice{Word: ReadNow}, throttle.Sleep(ctx, left)
+	}
+	return Advice{Word: NotYet, RushFor: time.Second}, throttle.Sleep(ctx, wait.For)
+}
+
+func (o *outage) client() *Client { return New(o.Founding, o, Options{Random: o.random}) }
+
+func (o *outage) visit(keeps *Appointment) Reconnected {
+	o.t.Helper()
+	if keeps != nil {
+		require.NoError(o.t, o.client().Await(o.t.Context(), keeps))
+	}
+	return fixture.Must(o.client().Reconnect(o.soon(), o.shop.Device, ReconnectOptions{Keeps: keeps, MaxNews: 5}))
+}
+
+// settle keeps appointments until there are none. It returns the last visit, and how many came after the first.
+func (o *outage) settle() (last Reconnected, returns int) {
+	for last = o.visit(nil); last.Appointment != nil; returns++ {
+		last = o.visit(last.Appointment)
+	}
+	return last, returns
+}
+
+func TestAPayeeComesBackOnceWhenItsNodeSaysThatTheRushIsOver(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, 10*time.Minute)
+		first := o.visit(nil)
+		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
+		require.Zero(t, time.Since(o.ends))
+		require.LessOrEqual(t, o.reads, 1+9, "one proof of the rush every minute or more")
+		o.payer.sync()
+		o.gone.sync()
+		r := fixture.Must(o.client().Reconnect(n.soon(), o.shop.Device, ReconnectOptions{Keeps: first.Appointment, MaxNews: 5}))
+		require.Equal(t, 1, o.syncs, "a return only reads")
+		require.Equal(t, []any{true, 2, 2, protocol.Amount(10)}, []any{r.Refilled, len(r.Settled.Paid), len(r.News), r.Account.Balance})
+		require.Nil(t, r.Appointment)
+		require.False(t, r.Quiet, "it is one of a crowd")
+		require.True(t, o.visit(nil).Quiet)
+	})
+}
+
+func TestWhateverOneNodeSaysOfAWaitReceiptsSettleWithinTwoMinutesAndAtLittleCost(t *testing.T) {
+	say := func(advice Advice, err error) func(context.Context, Wait) (Advice, error) {
+		return func(context.Context, Wait) (Advice, error) { return advice, err }
+	}
+	for name, wait := range map[string]func(context.Context, Wait) (Advice, error){
+		"nothing":               func(ctx context.Context, _ Wait) (Advice, error) { return Advice{}, throttle.Sleep(ctx, never) },
+		"not yet, at once":      say(Advice{Word: NotYet}, nil),
+		"there is still a rush": say(Advice{Word: NotYet, RushFor: time.Hour}, nil),
+		"now, at once":          say(Advice{Word: ReadNow}, nil),
+		"stay away for a day":   say(Advice{RushFor: 1000 * time.Hour, StayAway: 24 * time.Hour}, nil),
+		"an unknown word":       say(Advice{Word: 200}, nil),
+		"it hangs up":           say(Advice{}, errors.New("connection reset")),
+		"it is busy":            say(Advice{}, protocol.Busy.Err()),
+		"it is catching up":     say(Advice{}, protocol.Unavailable.Err()),
+		"it is of version 1":    say(Advice{}, protocol.Malformed.Err()),
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, n *network) {
+				o := newOutage(n, 4*time.Minute)
+				o.wait = wait
+				last, returns := o.settle()
+				require.WithinRange(t, time.Now(), o.ends, o.ends.Add(105*time.Second))
+				require.Len(t, last.News, 2)
+				require.LessOrEqual(t, returns, 3)
+				require.LessOrEqual(t, o.syncs, 2, "the second is for the income from the hand-ins")
+				require.LessOrEqual(t, o.waits, 90)
+			})
+		})
+	}
+}
+
+func TestAPayeeWithNoSeatJudgesTheRushByItsOwnPayers(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, 160*time.Second) // its payers would take 200 s at the pace so far
+		early, began := n.newMember(1000), time.Now().Add(-400*time.Second)
+		for i := range 600 {
+			fixture.Must(o.shop.Receive([]member{early, early, o.payer}[i%3].pay(o.shop, 1)))
+		}
+		early.sync()
+		o.wait = func(context.Context, Wait) (Advice, error) {
+			if time.Now().Before(o.ends) {
+				return Advice{Word: NoSeat, RushFor: time.Since(began)}, nil
+			}
+			return Advice{Word: ReadNow}, nil
+		}
+		o.settle()
+		require.WithinRange(t, time.Now(), o.ends, o.ends.Add(26*time.Second))
+		require.LessOrEqual(t, o.waits, 7, "asking every 22 s would take nine")
+	})
+}
+
+func TestAPayeeThatHasUsedUpItsReadsSoonAsksToWaitAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, 10*time.Second)
+		o.wait = func(context.Context, Wait) (Advice, error) {
+			o.wait = nil
+			return Advice{}, &protocol.Error{Code: protocol.Busy, RetryAfter: time.Second}
+		}
+		o.settle()
+		require.Zero(t, time.Since(o.ends))
+	})
+}
+
+func TestAfterARushAPayeeStaysInLineAndReadsNothingUnasked(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o, turn := newOutage(n, 10*time.Second), time.Now().Add(100*time.Second)
+		o.wait = func(ctx context.Context, wait Wait) (Advice, error) {
+			if time.Until(turn) <= wait.For {
+				return Advice{Word: ReadNow}, throttle.SleepUntil(ctx, turn)
+			}
+			return Advice{Word: NotYet}, throttle.Sleep(ctx, wait.For)
+		}
+		require.NoError(t, o.client().Await(t.Context(), o.visit(nil).Appointment))
+		require.Equal(t, []any{time.Duration(0), 1}, []any{time.Since(turn), o.reads})
+	})
+}
+
+func TestAPayeeThatWasAwayWhenTheRushEndedJoinsTheLine(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, 10*time.Second)
+		o.wait = func(ctx context.Context, _ Wait) (Advice, error) {
+			if time.Now().Before(o.ends) {
+				return Advice{Word: NoSeat, RushFor: time.Second, StayAway: LongestRushWait}, nil
+			}
+			return Advice{Word: ReadNow}, throttle.Sleep(ctx, 20*time.Second)
+		}
+		began, first := time.Now(), o.visit(nil)
+		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
+		require.Equal(t, first.ComeBack+20*time.Second, time.Since(began))
+	})
+}
+
+func TestOldProofOfARushDoesNotKeepAPayeeWaiting(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, 10*time.Second)
+		o.frozen, o.wait = true, func(context.Context, Wait) (Advice, error) { return Advice{Word: NotYet, RushFor: time.Second}, nil }
+		o.settle()
+		require.Less(t, time.Since(o.ends), 70*time.Second)
+	})
+}
+
+func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
+	for name, c := range map[string]struct {
+		happen func(*outage) (check func(*testing.T, Reconnected))
+		syncs  int
+	}{
+		"one of its few payers comes": {func(o *outage) func(*testing.T, Reconnected) {
+			o.payer.sync()
+			return func(t *testing.T, r Reconnected) { require.Len(t, r.Settled.Paid, 1) }
+		}, 1},
+		"its account earns much": {func(o *outage) func(*testing.T, Reconnected) {
+			rich := o.newMember(1000)
+			rich.pay(o.shop, 500)
+			rich.sync()
+			return func(t *testing.T, r Reconnected) { require.EqualValues(t, 1500, r.Synced.Remaining) }
+		}, 2},
+		"its account is paused": {func(o *outage) func(*testing.T, Reconnected) {
+			o.shop.rank(protocol.Pause, 0)
+			return func(t *testing.T, r Reconnected) { require.Equal(t, protocol.Paused, r.Synced.Refusal) }
+		}, 2},
+		"a cheat is barred": {func(o *outage) func(*testing.T, Reconnected) {
+			cheat := o.newMember(100)
+			twin, third := cheat.backup(), cheat.backup()
+			for i, m := range []member{cheat, twin} {
+				m.pay(m, protocol.Amount(1+i))
+				_, _ = o.network.client().Sync(o.soon(), m.Device, 0)
+			}
+			return func(t *testing.T, _ Reconnected) {
+				fixture.WantCode(t, errOf(o.shop.Receive(third.pay(o.shop, 50))), device.PayerBarred)
+			}
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, n *network) {
+				o, began := newOutage(n, time.Hour), time.Now()
+				first, check := o.visit(nil), c.happen(o)
+				r := o.visit(first.Appointment)
+				check(t, r)
+				require.Equal(t, []any{first.ComeBack, c.syncs, true}, []any{time.Since(began), o.syncs, r.Synced.Rush})
+			})
+		})
+	}
+}
+
+func TestABalanceFromARefillAfterTheReadCountsNoReceiptThatStillWaits(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o, rich := newOutage(n, time.Hour), n.newMember(1000)
+		o.wait = func(context.Context, Wait) (Advice, error) { return Advice{Word: ReadNow}, nil }
+		first := o.visit(nil)
+		rich.pay(o.shop, 500)
+		rich.sync()
+		o.beforeSync = func() { o.payer.sync() }
+		r := o.visit(first.Appointment)
+		require.Equal(t, []any{protocol.Amount(507), 1}, []any{r.Account.Balance, len(r.Settled.Paid)})
+	})
+}
+
+func TestAReturnThatLosesSignalGivesNoAccountFromBeforeItsRefill(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, time.Minute)
+		first := o.visit(nil)
+		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
+		o.beforeSync = func() { o.slow = true }
+		r, err := o.client().Reconnect(n.soon(), o.shop.Device, ReconnectOptions{Keeps: first.Appointment})
+		fixture.WantCode(t, err, protocol.Unavailable)
+		require.Equal(t, []any{true, 2, protocol.Amount(10)}, []any{r.Account == nil, len(r.Settled.Paid), *r.Synced.Balance})
+	})
+}
+
+func TestAReturnHandsOverWhatWasPaidMeanwhile(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, time.Hour)
+		first := o.visit(nil)
+		o.shop.pay(o.payer, 1)
+		require.EqualValues(t, 1, o.visit(first.Appointment).Synced.Confirmed)
+	})
+}
+
+func TestInAnEndlessRushAPayeeRefillsEveryQuarterOfAnHourAndHandsInAfterAnHour(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o, began := newOutage(n, 100*time.Hour), time.Now()
+		last, returns := o.settle()
+		require.Len(t, last.Settled.Paid, 2)
+		require.InDelta(t, 60, time.Since(began).Minutes(), 2)
+		require.InDelta(t, 4, returns, 1)
+		require.GreaterOrEqual(t, o.syncs, 5)
+	})
+}
+
+func TestInARushADeviceGivesUpOnASlowReadAndStaysAway(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o, began := newOutage(n, 25*time.Second), time.Now()
+		o.slow = true
+		first := o.visit(nil)
+		require.True(t, first.Refilled && first.Account == nil)
+		require.InDelta(t, 20, time.Since(began).Seconds(), 1)
+		n.count() // which waits for the abandoned calls
+		o.slow = false
+		require.Len(t, o.visit(first.Appointment).Settled.Paid, 2)
+		require.Greater(t, time.Since(began), 40*time.Second)
+	})
+}

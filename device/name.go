@@ -1,0 +1,222 @@
+package device
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A program can die between saving a payment and saying so. To its user that is a failure, who runs it again.
+// So the caller names each payment, and the device keeps the name in the same record as the spend.
+
+// A Name is the caller's name for one payment. The same name and bill give the same answer again, until the name is released.
+type Name struct {
+	Text string
+	// Brief says that the caller uses it only for retries, and not days later. Such a payment goes ahead even if older names cannot be read.
+	Brief bool
+}
+
+func (n Name) hash() protocol.Hash { return protocol.HashOf([]byte(n.Text)) }
+
+// fingerprint stays in the record for good, so that the name pays only once even if the table is lost.
+func (n Name) fingerprint() int64 {
+	hash := n.hash()
+	return int64(binary.BigEndian.Uint64(hash[:]))
+}
+
+// The record holds the newest names, with their receipts. When it has twice as many, the others move to the table.
+const newestNames = 5
+
+// longestKept bounds a receipt that is kept with its name. A longer one can be made again until it is confirmed.
+const longestKept = 64 << 10
+
+// An answer is what came of a named payment.
+type answer struct {
+	answerHeader
+	receipt, digest string
+}
+
+type answerHeader struct {
+	Name   protocol.Hash
+	Seq    uint64 // 0 in the record that drops the answer
+	To     protocol.AccountID
+	Amount protocol.Amount
+	Owed   protocol.Amount
+	Time   int64 // the entry's
+}
+
+func (b Bill) digest() string {
+	hash := new(b.entry(0)).ShortHash()
+	return string(hash[:])
+}
+
+// PaidAs returns the payment that was made under a name, if one was, as Pay would again.
+func (d *Device) PaidAs(name Name) (paid Paid, found bool, err error) {
+	paid, err = get(d, func() (Paid, error) {
+		a, err := d.named(name)
+		if found = a != nil; !found || err != nil {
+			return Paid{}, err
+		}
+		return d.repeat(a)
+	})
+	return paid, found, err
+}
+
+// Release frees a name for another payment.
+func (d *Device) Release(name Name) error {
+	return d.do(func() error {
+		hash := name.hash()
+		if d.answers[hash] != nil {
+			d.noteAnswer(&answer{answerHeader: answerHeader{Name: hash}})
+		}
+		if a, err := d.named(name); a == nil {
+			return err
+		}
+		return d.edit(func(t *sales.Table) error {
+			t.KeepMemo(hash[:], []byte{0}) // which says that it is free
+			return nil
+		})
+	})
+}
+
+// named returns nil if no payment has a name.
+func (d *Device) named(name Name) (a *answer, err error) {
+	if name.Text == "" {
+		return nil, nil
+	}
+	hash := name.hash()
+	if a = d.answers[hash]; a != nil || !d.namesMoved {
+		return a, nil
+	}
+	var memo []byte
+	look := func(t *sales.Table) {
+		if memo = t.Memo(hash[:]); len(memo) > 1 {
+			a = readAnswer(codec.Reader(memo[1:]))
+		}
+	}
+	if name.Brief {
+		err = d.consult(look)
+	} else {
+		err = d.edit(func(t *sales.Table) error { look(t); return nil })
+	}
+	if err == nil && memo == nil && slices.Contains(d.usedNames, name.fingerprint()) {
+		err = protocol.Errorf(NameUsed, "nothing was paid now: this device has paid under that name, and has since lost the details; look in the statement")
+	}
+	return a, err
+}
+
+// repeat gives an answer again, unless the payment is now known or feared not to arrive.
+func (d *Device) repeat(a *answer) (Paid, error) {
+	if d.progress(a.Seq) == Refused {
+		return Paid{}, Payment{Seq: a.Seq, Entry: protocol.Entry{To: a.To, Amount: a.Amount}, Why: d.whyRefused(a.Seq)}.Problem()
+	}
+	again, err := d.receiptOf(a.Seq)
+	if err == errRestoredCopy {
+		return Paid{}, protocol.Errorf(RestoredCopy, "this was saved as entry %d, but the device is a copy, and cannot tell whether it will arrive; "+
+			"do not pay again until a sync has shown that in its list of payments", a.Seq)
+	}
+	return Paid{a.Seq, a.To, a.Amount, d.remaining(), cmp.Or(a.receipt, again), a.Owed, time.Unix(a.Time, 0).UTC()}, nil
+}
+
+func (d *Device) name(bill Bill, paid Paid, date int64) {
+	if bill.Name.Text == "" {
+		return
+	} else if len(paid.Receipt) > longestKept {
+		paid.Receipt = ""
+	}
+	if !bill.Name.Brief {
+		d.usedNames = append(d.usedNames, bill.Name.fingerprint())
+		d.unsaved = appendNumber(append(d.unsaved, partNameUsed), bill.Name.fingerprint())
+	}
+	d.noteAnswer(&answer{answerHeader{bill.Name.hash(), paid.Seq, paid.To, paid.Amount, paid.Owed, date}, paid.Receipt, bill.digest()})
+}
+
+// moveNames comes after an operation has been saved. If it fails, the names stay in the record.
+func (d *Device) moveNames() {
+	if len(d.answers) < 2*newestNames || d.old != nil {
+		return
+	}
+	older := d.sortedAnswers()[:len(d.answers)-newestNames]
+	if d.transact(d.storage.Store(), func(t *sales.Table) {
+		for _, a := range older {
+			t.KeepMemo(a.Name[:], (&answer{a.answerHeader, "", a.digest}).appendPart(nil))
+		}
+	}) != nil {
+		return
+	}
+	for _, a := range older {
+		d.noteAnswer(&answer{answerHeader: answerHeader{Name: a.Name}})
+	}
+	d.namesMoved, d.unsaved = true, append(d.unsaved, partNamesMoved)
+}
+
+// LastReceipt returns the receipt of one of the last few named payments, even if that is confirmed, or else "".
+// A payer with signal may be standing before a payee with none.
+func (d *Device) LastReceipt(seq uint64) (text string) {
+	_ = d.do(func() error {
+		for _, a := range d.answers {
+			if a.Seq == seq && d.progress(seq) != Refused && (d.Life&copied == 0 || !d.isInDoubt(seq)) {
+				text = a.receipt
+			}
+		}
+		return nil
+	})
+	return text
+}
+
+func (s *state) noteAnswer(a *answer) {
+	s.putAnswer(a)
+	s.unsaved = a.appendPart(s.unsaved)
+}
+
+func (s *state) putAnswer(a *answer) {
+	if s.answers == nil {
+		s.answers = map[protocol.Hash]*answer{}
+	}
+	if s.answers[a.Name] = a; a.Seq == 0 {
+		delete(s.answers, a.Name)
+	}
+}
+
+func (a *answer) appendPart(b []byte) []byte {
+	return appendPart(b, partNamed, &a.answerHeader, []byte(a.receipt), []byte(a.digest))
+}
+
+func readAnswer(c *codec.Codec) *answer {
+	a := new(answer)
+	c.Struct(&a.answerHeader)
+	a.receipt, a.digest = string(readBlob(c)), string(readBlob(c))
+	return a
+}
+
+func (s *state) sortedAnswers() []*answer {
+	return slices.SortedFunc(maps.Values(s.answers), func(a, b *answer) int { return cmp.Compare(a.Seq, b.Seq) })
+}
+
+func (s *state) appendAnswers(b []byte) []byte {
+	for _, a := range s.sortedAnswers() {
+		b = a.appendPart(b)
+	}
+	for _, used := range s.usedNames {
+		b = appendNumber(append(b, partNameUsed), used)
+	}
+	if s.namesMoved {
+		b = append(b, partNamesMoved)
+	}
+	return b
+}
+
+// answersSize is roughly what appendAnswers writes.
+func (s *state) answersSize() (size int) {
+	const overhead = 90
+	for _, a := range s.answers {
+		size += overhead + len(a.receipt)
+	}
+	return size + 11*len(s.usedNames)
+}

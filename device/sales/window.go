@@ -1,0 +1,136 @@
+package sales
+
+import (
+	"bytes"
+	"slices"
+
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// The table keeps every payment for as long as its receipt could pass for good, and older ones while it has
+// fewer rows than its Window. It never drops a receipt that is open or refused, nor a part of a bill that is open.
+
+// expired reports whether every grant from before a certified time has expired. A receipt needs a grant from before its spend was confirmed.
+func (t *Table) expired(at protocol.Time) bool {
+	return at != notYet && t.Roster.LastExpiry(at) <= t.Heard
+}
+
+// Tidy drops some of what the table no longer needs. It does a little more work than the transaction has made, so the table stays level.
+func (t *Table) Tidy() {
+	work := 1000 + 3*t.added
+	for key := range t.store.Ascend(ordered.Prefix([]byte{toLapse})) {
+		if at, _ := firstNumber(key); work == 0 || !t.expired(protocol.Time(at)) {
+			break
+		}
+		s := t.indexed(key)
+		t.change(s, func() { s.Marks |= Lapsed })
+		t.store.Delete(keyOf(theHandIns, s.Number))
+		work--
+	}
+	for key := range t.store.Ascend(ordered.Prefix([]byte{toForget})) {
+		at, rest := firstNumber(bytes.Clone(key))
+		if work == 0 || t.rows <= t.Window || !t.expired(protocol.Time(at)) {
+			break
+		}
+		if t.store.Delete(key); rest[0] == 0 {
+			t.forget(t.indexed(rest))
+		} else if to, ref := splitBillKey(rest[2:]); t.glance(to, ref).parts == 0 { // or else it goes with them
+			t.forgetBill(to, ref)
+		}
+		work--
+	}
+	for n := len(t.Gaps); n > 0 && t.rows >= t.Window && t.expired(t.Gaps[n-1].reached.At); n-- {
+		for _, s := range slices.Collect(t.unlistedIf("", func(s *Sale) bool { return s.Answer.Fate == Paid })) { // the gap may have them
+			t.add(s)
+		}
+		if t.raiseFloor(t.Gaps[n-1].reached); t.Recorded < t.Log.Dropped() {
+			t.Blind = t.Floor.At
+		}
+		t.Gaps = t.Gaps[:n-1]
+	}
+	if !t.Lacks() {
+		t.Recorded = t.tip
+	}
+}
+
+// forget drops a settled row, with the other parts of its bill and their refunds, unless some of that is still needed.
+func (t *Table) forget(s *Sale) {
+	all, ref := []*Sale{s}, FirstRef(s.Ref)
+	if s.isRefund() {
+		for original := range t.under(spendKey(byNumber, s.Refund)...) {
+			if original.To == s.From && !original.isRefund() {
+				t.forget(original) // it goes with that
+				return
+			}
+		}
+	} else if s.billed() && s.Device == t.Device {
+		return // or the device could pay the same request again
+	} else if s.billed() && NamesTill(ref) && !t.judge(s).Hidden {
+		all = slices.Collect(t.billed(s.To, ref))
+		for _, part := range all { // this look does for all that are due
+			if t.expired(part.settledAt()) {
+				t.store.Delete(part.in(toForget, uint64(part.settledAt()), 0))
+			}
+		}
+		if open := t.openBill(s.To, ref, t.glance(s.To, ref)); open.Due+open.Excess > 0 {
+			return
+		}
+	}
+	for _, part := range all {
+		for r := range t.under(spendKey(byOriginal, part.SpendID)...) {
+			if r.From == part.To && r.isRefund() && r.Number != part.Number {
+				all = append(all, r)
+			}
+		}
+	}
+	if slices.ContainsFunc(all, func(s *Sale) bool { return s.Has(Shown) && !s.Has(Lapsed) || !t.expired(s.settledAt()) }) {
+		return // the last of them to be due takes the others with it
+	}
+	for _, s := range all {
+		if t.get(s.Key) == nil { // a refund of two rows with one number is listed twice
+			continue
+		}
+		if t.remove(s); s.Kind == protocol.MovedBySpend && s.To == t.Account && t.judge(s).Progress == Confirmed && s.Seq > t.forgotten(s.Device) {
+			t.write(keyOf(theForgotten, uint64(s.Device)), (&lastForgotten{t.Epoch, s.Seq}).walk)
+		}
+		t.raiseFloor(s.Line)
+	}
+	if s.billed() && t.glance(s.To, ref).parts == 0 {
+		t.forgetBill(s.To, ref)
+	}
+}
+
+func (t *Table) forgetBill(to protocol.AccountID, ref string) {
+	var b bill
+	if key := billKey(to, ref); t.read(key, b.walk) {
+		t.store.Delete(key)
+		t.store.Delete(append(keyOf(toForget, uint64(b.made), 1), key...))
+		t.rows--
+	}
+}
+
+func (t *Table) raiseFloor(to Line) {
+	t.Floor.Stamp.Height, t.Floor.At = max(t.Floor.Stamp.Height, to.Stamp.Height), max(t.Floor.At, to.At)
+}
+
+// forgotten returns the number of a device's last payment that was paid and dropped. Without
+// it, an old receipt shown again would be kept as pending, and then be reported as paid.
+func (t *Table) forgotten(device protocol.DeviceID) uint64 {
+	var last lastForgotten
+	if t.read(keyOf(theForgotten, uint64(device)), last.walk); !t.Roster.OnPath(protocol.Stamp{Epoch: last.epoch}) {
+		return 0 // another device may have the number now
+	}
+	return last.seq
+}
+
+type lastForgotten struct {
+	epoch uint32
+	seq   uint64
+}
+
+func (l *lastForgotten) walk(c *codec.Codec) {
+	codec.Number(c, &l.epoch)
+	codec.Number(c, &l.seq)
+}

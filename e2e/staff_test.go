@@ -1,0 +1,31 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestATillForStaffSeesSalesAndRefundsButNoWages(t *testing.T) {
+	w := sharedWorld(t)
+	shop, ada := w.member("shop", "900.00", "office"), w.member("ada", "100.00", "phone")
+	w.do("device add CHARTER --recovery shop.key --device till --receive-only")
+	sale := w.do("receive --device office %s", w.do("pay --device phone %s 12.00", shop).Receipt)
+	w.do("sync --device office --hand-in")
+	w.do("pay --device office %s 345.67 --ref wages", ada)
+	w.do("refund --device office %d:%d 2.00", sale.Device, sale.Seq)
+	w.do("sync --device office")
+
+	for _, line := range []string{"sync --device till", "status --device till", "statement --device till", "payments --device till"} {
+		for _, format := range []string{"", " --json"} {
+			text := w.text("%s", line+format)
+			for _, secret := range []string{"wages", "345.67", `"amount":34567`, "335.67", "balance"} {
+				w.equal(fmt.Sprintf("%q shows %s", line+format, secret), strings.Contains(text, secret), false)
+			}
+		}
+	}
+	w.says(w.text("statement --device till"), "12.00", "-2.00")
+	w.says(w.text("statement --device till --newest --limit 2"), "12.00", "-2.00")
+	w.refused("not_allowed", "balance --device till")
+	w.says(w.text("statement --device office"), "wages")
+}

@@ -1,0 +1,43 @@
+package steward
+
+import (
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Nodes that have all lost their disks are level at once. A draft made then would give up all that a mirror has yet to bring them.
+
+const mirrorAdvice = "wait for it, or give up its blocks with --without-mirrors"
+
+// checkMirrorsAnswer refuses while some node has a mirror that no node reaches.
+func (a Archives) checkMirrorsAnswer() error {
+	for _, r := range a.reports {
+		if r.Frozen == nil {
+			continue
+		}
+		for address := range r.Frozen.Mirrors {
+			if !slices.ContainsFunc(a.reports, func(r report) bool { return r.Frozen != nil && r.Frozen.Mirrors[address] != nil }) {
+				return protocol.Errorf(protocol.Unavailable, "%s has a mirror at %.80q, which no node reaches; "+mirrorAdvice, r.node.Name, address)
+			}
+		}
+	}
+	return nil
+}
+
+// checkMirrorsAreLevel refuses while a mirror has blocks above the base. All the nodes must be frozen.
+func (a Archives) checkMirrorsAreLevel(base protocol.Base) error {
+	for _, r := range a.reports {
+		for address, height := range r.Frozen.Mirrors {
+			if height != nil && *height > base.Height {
+				return protocol.Errorf(protocol.Unavailable, "%s says that the mirror at %.80q has %d blocks, and the nodes have only %d; "+mirrorAdvice, r.node.Name, address, *height, base.Height)
+			}
+		}
+	}
+	return nil
+}
+
+// HasMirror reports whether any frozen node names a mirror.
+func (a Archives) HasMirror() bool {
+	return slices.ContainsFunc(a.reports, func(r report) bool { return r.Frozen != nil && len(r.Frozen.Mirrors) > 0 })
+}

@@ -1,0 +1,93 @@
+package table
+
+import (
+	"slices"
+	"strings"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Column is one that a reader looks for. Headings match whatever their case, accents and punctuation.
+type Column struct {
+	Name string
+	// Also are other headings for it, in small letters. They, and a heading with a unit in brackets, count only if none is Name itself.
+	Also   []string
+	Needed bool
+	Amount bool // its cells are amounts
+}
+
+// A header is a line, read as headings.
+type header struct {
+	Headings  []string
+	separator rune
+	line      int
+	size      int            // in bytes
+	places    map[string]int // of the columns that it has, by name
+	twice     string         // a column that two headings name
+}
+
+// maxHeaderBytes keeps an open quotation mark in a title from having the whole file read for each line.
+const maxHeaderBytes = 256 << 10
+
+// bestHeader reads the first line of a text with the separator that finds the most columns.
+func bestHeader(text string, line int, columns []Column) (best header) {
+	for _, separator := range ",;\t|" {
+		r := newReader(text[:min(len(text), maxHeaderBytes)], separator)
+		cells, err := r.Read()
+		if err != nil || text[0] == '\n' { // the reader skips empty lines
+			continue
+		}
+		h := header{Headings: cells, separator: separator, line: line, size: int(r.InputOffset()), places: map[string]int{}}
+		if h.place(columns); len(h.places) > len(best.places) {
+			best = h
+		}
+	}
+	return best
+}
+
+func (h *header) place(columns []Column) {
+	exact, loose := map[string][]int{}, map[string][]int{}
+	for i, heading := range h.Headings {
+		h.Headings[i] = strings.TrimSpace(heading)
+		withoutUnit, _, _ := strings.Cut(heading, "(")
+		whole, short := strings.Join(protocol.Words(heading), " "), strings.Join(protocol.Words(withoutUnit), " ")
+		for _, c := range columns {
+			if whole == c.Name {
+				exact[c.Name] = append(exact[c.Name], i)
+			} else if short == c.Name || slices.Contains(c.Also, short) {
+				loose[c.Name] = append(loose[c.Name], i)
+			}
+		}
+	}
+	for _, c := range columns {
+		places := exact[c.Name]
+		if len(places) == 0 {
+			places = loose[c.Name]
+		}
+		if len(places) > 0 {
+			h.places[c.Name] = places[0]
+		}
+		if len(places) > 1 {
+			h.twice = c.Name
+		}
+	}
+}
+
+// missing names the needed columns that the header lacks.
+func (h *header) missing(columns []Column) (names []string) {
+	for _, c := range columns {
+		if _, found := h.places[c.Name]; c.Needed && !found {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+// Unused returns the headings that name none of the columns.
+func (t *Table) Unused() []string {
+	unused := slices.Clone(t.Headings)
+	for _, at := range t.places {
+		unused[at] = ""
+	}
+	return slices.DeleteFunc(unused, func(heading string) bool { return heading == "" })
+}

@@ -1,0 +1,160 @@
+// Package table reads tables as spreadsheets save them, and writes CSV that spreadsheets open as it was meant.
+package table
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// BadCSV is the refusal of a table. Its message names the line.
+const BadCSV protocol.Code = "bad_csv"
+
+// Refuse returns the refusal of one line.
+func Refuse(line int, format string, args ...any) error {
+	return protocol.Errorf(BadCSV, "line %d: %s", line, fmt.Sprintf(format, args...))
+}
+
+// Text turns a file into text. A byte that cannot be read becomes the replacement character.
+func Text(file []byte) string {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), file) // these decoders replace, and never fail
+	return string(text)
+}
+
+// A Table is a file whose headings have been found.
+type Table struct {
+	header
+	columns []Column
+	body    string // the text after the headings
+	above   int    // how many lines come before body
+}
+
+// A Row is one line of a table.
+type Row struct {
+	Line  int
+	Cells []string // one for each heading
+	table *Table
+}
+
+// Cell returns the row's value in the Column with a name, or nothing if the table lacks that column.
+func (r Row) Cell(name string) string {
+	if i, found := r.table.places[name]; found {
+		return r.Cells[i]
+	}
+	return ""
+}
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// maxTitleLines is how far down a file its headings may be.
+const maxTitleLines = 100
+
+// Open finds the line of a file that names the needed columns. That line decides the separator, and any title above it is passed over.
+func Open(file []byte, columns ...Column) (*Table, error) {
+	text := lineEnds.Replace(Text(file))
+	if strings.Contains(text, "\x00") {
+		return nil, protocol.Errorf(BadCSV, "it is not text; save it as CSV in UTF-8")
+	}
+	var nearest header
+	for rest, line := text, 1; rest != "" && line <= maxTitleLines; line++ {
+		h := bestHeader(rest, line, columns)
+		if len(h.missing(columns)) == 0 {
+			start := len(text) - len(rest)
+			t := &Table{header: h, columns: columns, body: rest[h.size:], above: strings.Count(text[:start+h.size], "\n")}
+			if h.twice != "" {
+				return nil, Refuse(line, "two columns are called %s; rename one", h.twice)
+			}
+			return t, t.checkTitle(text[:start])
+		}
+		if len(h.places) > len(nearest.places) {
+			nearest = h
+		}
+		_, rest, _ = strings.Cut(rest, "\n")
+	}
+	missing := strings.Join(nearest.missing(columns), " and ")
+	if nearest.line == 0 {
+		return nil, protocol.Errorf(BadCSV, "the first line must name the columns %s, with commas, semicolons or tabs between them", missing)
+	}
+	return nil, Refuse(nearest.line, "no column is called %s; rename or add one", missing)
+}
+
+// checkTitle refuses a row that is above the headings, as after sorting a whole sheet. It would be left out without a word.
+func (t *Table) checkTitle(title string) error {
+	for i, line := range strings.Split(title, "\n") {
+		cells, _ := newReader(line, t.separator).Read()
+		lacks := func(c Column) bool {
+			at := t.places[c.Name]
+			return c.Needed && (at >= len(cells) || strings.TrimSpace(cells[at]) == "" || c.Amount && !isAmount(cells[at]))
+		}
+		if !slices.ContainsFunc(t.columns, lacks) {
+			return Refuse(i+1, "it looks like a row, but the headings are below it, on line %d; move them up, or remove this line", t.line)
+		}
+	}
+	return nil
+}
+
+// Each calls take for every row that has something in it. An error of take's comes back with the line's number.
+func (t *Table) Each(take func(Row) error) error {
+	for rows, found := newReader(t.body, t.separator), false; ; {
+		cells, err := rows.Read()
+		if garbled, is := errors.AsType[*csv.ParseError](err); is {
+			return Refuse(t.above+garbled.StartLine, "a quotation mark is out of place; put the whole cell between quotation marks, and double those inside it")
+		} else if err == io.EOF && !found {
+			return protocol.Errorf(BadCSV, "it has no rows below its headings")
+		} else if err != nil {
+			return nil
+		}
+		for i := range cells {
+			cells[i] = strings.TrimSpace(cells[i])
+		}
+		if isBlank(cells) || slices.Equal(cells, t.Headings) { // sheets that are joined repeat their headings
+			continue
+		}
+		line, _ := rows.FieldPos(0)
+		if found, err = true, t.checkWidth(cells); err == nil {
+			err = take(Row{t.above + line, cells, t})
+		}
+		if err != nil {
+			return Refuse(t.above+line, "%v", err)
+		}
+	}
+}
+
+// checkWidth refuses a row whose cells may have slipped into other columns. Empty cells at its end do no harm, unless an amount was cut in two.
+func (t *Table) checkWidth(cells []string) error {
+	width := len(t.Headings)
+	isCut := func(c Column) bool {
+		at, found := t.places[c.Name]
+		return found && c.Amount && isAmount(cells[at]+string(t.separator)+cells[at+1]) && cells[at+1] != ""
+	}
+	switch {
+	case len(cells) < width:
+		return fmt.Errorf("it has %d of the %d cells that the headings name; fill it out, or remove it", len(cells), width)
+	case len(cells) > width && (!isBlank(cells[width:]) || slices.ContainsFunc(t.columns, isCut)):
+		return fmt.Errorf("it has %d cells, and the headings name %d; put a cell that contains %q between quotation marks", len(cells), width, t.separator)
+	}
+	return nil
+}
+
+func newReader(text string, separator rune) *csv.Reader {
+	r := csv.NewReader(strings.NewReader(text))
+	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = separator, -1, separator != '\t' // trimming tabs would drop empty cells
+	return r
+}
+
+func isBlank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" })
+}
+
+func isAmount(cell string) bool {
+	_, err := protocol.ParseAmount(cell)
+	return err == nil
+}

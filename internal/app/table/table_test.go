@@ -1,0 +1,88 @@
+package table_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func read(file string) (rows []string, err error) {
+	source, err := table.Open([]byte(file), table.Column{Name: "name", Needed: true}, table.Column{Name: "limit", Also: []string{"credit limit"}, Needed: true, Amount: true})
+	if err != nil {
+		return nil, err
+	}
+	err = source.Each(func(row table.Row) error {
+		limit, err := protocol.ParseAmount(row.Cell("limit"))
+		rows = append(rows, fmt.Sprintf("%s=%s", row.Cell("name"), limit))
+		return err
+	})
+	return rows, err
+}
+
+const clean = "name,limit\nViña,1250.50\nMill,7\n"
+
+func TestAFileAsItIsReallySavedReadsLikeACleanOne(t *testing.T) {
+	for how, file := range map[string]string{
+		"clean":             clean,
+		"a mark":            "\ufeff" + clean,
+		"UTF-16":            fixture.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("name\tlimit\r\nViña\t1250.50\r\nMill\t7\r\n")),
+		"CR":                strings.ReplaceAll(clean, "\n", "\r"),
+		"no last line end":  strings.TrimSpace(clean),
+		"sep":               "sep=;\r\nname;limit\r\nViña;1.250,50\r\nMill;7,00\r\n",
+		"tabs, empty cells": "name\tvillage\tlimit\nViña\t\t1,250.50\nMill\t\t7\n",
+		"a title":           "Members, \"new\" and old,\nPrinted,2027-01-08\n\n,\n" + clean,
+		"empty rows":        "\n\nname,limit\n   \nViña,1250.50\n,\n\nMill,7\n,,,\n",
+		"other headings":    " NAME , Credit_Limit (units)\nViña, \"1,250.50\"\n Mill , 7 \n",
+		"a wrapped heading": "Name,\"Credit\nlimit\"\nViña,1250.50\nMill,7\n",
+		"the exact heading": "credit limit,name,limit\n1,Viña,1250.50\n2,Mill,7\n",
+		"empty columns":     ",name,limit,,\n,Viña,1250.50,,\n,Mill,7,,\n",
+		"trailing commas":   "name,limit\nViña,1250.50,\nMill,7,\n",
+		"two sheets":        "name,limit\nViña,1250.50\nname,limit\nMill,7\n",
+	} {
+		rows, err := read(file)
+		require.NoError(t, err, how)
+		require.Equal(t, []string{"Viña=1250.50", "Mill=7.00"}, rows, how)
+	}
+}
+
+func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
+	for file, want := range map[string]string{
+		"":                                       "must name the columns name and limit",
+		"PK\x03\x04\x00":                         "save it as CSV",
+		"name,limit\n\n":                         "no rows",
+		"Members\nname,credit\nMill,7":           "line 2: no column is called limit",
+		"name,limit,Limit\nMill,7,8":             "line 1: two columns are called limit",
+		"Ada,5\nname,limit\nZoe,7":               "line 1: it looks like a row",
+		"Title\n\nname,limit\n\nMill,\"1,500\"":  `line 5: "1,500" could be thousands or decimals`,
+		"name,limit\nMill,1,250.00":              "line 2: it has 3 cells",
+		"name,limit,village\nMill,1,250.00,":     "line 2: it has 4 cells",
+		"name,number,limit\nMill,7":              "line 2: it has 2 of the 3 cells",
+		"name,limit,note\nMill,7,\"big\nAda,5,x": "line 2: a quotation mark",
+	} {
+		_, err := read(file)
+		fixture.WantCode(t, err, table.BadCSV)
+		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestASpreadsheetReadsEachCellAsItWasMeant(t *testing.T) {
+	defer func(zone *time.Location) { time.Local = zone }(time.Local)
+	time.Local = time.FixedZone("", -5*60*60)
+	evening := time.Date(2027, 1, 9, 1, 30, 0, 0, time.UTC)
+	var text strings.Builder
+	out := table.NewWriter(&text, "a", "b")
+	out.Row(evening, table.Day(protocol.TimeOf(evening)), table.Day(0))
+	out.Row(protocol.Amount(-725), protocol.SpendID{Device: 4, Seq: 1}, protocol.SpendID{})
+	out.Row("-7+1", "eggs;=1+1", `a; "@b`, "eggs; milk", "a-b")
+	require.NoError(t, out.Flush())
+	require.Equal(t, "\ufeffa,b\n2027-01-08T20:30:00-05:00,2027-01-08,\n-7.25,#4:1,\n"+`'-7+1,eggs;'=1+1,"a;' ""@b",eggs; milk,a-b`+"\n", text.String())
+	require.Equal(t, protocol.SpendID{Device: 4, Seq: 1}, fixture.Must(protocol.ParseSpend("#4:1")))
+}

@@ -1,0 +1,130 @@
+package ledger_test
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	p "ferrowmere.coop/tallyline/protocol"
+)
+
+// A staffedShop has made sales and refunds, with amounts below 100, among other payments that are all larger.
+type staffedShop struct {
+	*ledgertest.Committee
+	id, customer p.AccountID
+	till, owner  p.PublicKey
+	sales        []p.Amount // and refunds, oldest first
+	spends       []p.SpendID
+	hashes       []p.ShortHash
+}
+
+func newStaffedShop(t *testing.T, rules int) *staffedShop {
+	s := &staffedShop{Committee: ledgertest.Found(ledgertest.Options{Rules: rules}), till: fixture.Public("till"), owner: fixture.Public("shop")}
+	member := func(key ed25519.PrivateKey) (p.AccountID, func(...p.Entry)) {
+		account, device := s.Open(1e6, key)
+		log, request := &fixture.Log{Coop: fixture.NewUnder(rules, "Test", 7), Device: device, Key: key}, uint64(0)
+		pay := func(entries ...p.Entry) {
+			first := log.Last() + 1
+			for _, e := range entries {
+				if log.Add(e); e.Amount < 100 {
+					s.sales = append(s.sales, e.Amount)
+				}
+				s.spends, s.hashes = append(s.spends, p.SpendID{Device: device, Seq: log.Last()}), append(s.hashes, log.Entries[log.Last()-1].ShortHash())
+			}
+			request++
+			equal(t, s.Confirm(log.Sync(first, log.Last(), p.Request{Number: request, Demand: p.Demand{Want: 1e5}})).Result.Code, p.OK)
+		}
+		pay()
+		return account, pay
+	}
+	shop, shopPays := member(fixture.Key("shop"))
+	customer, customerPays := member(fixture.Key("customer"))
+	worker, workerPays := member(fixture.Key("worker"))
+	s.id, s.customer = shop, customer
+	s.Order(p.Action{Kind: p.AddDevice, Account: shop, Key: s.till, ReceiveOnly: true})
+	s.Order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Share: p.WholeSale}})
+	wage, earlier := fixture.Spend(worker, 777), p.SpendID{Device: 1, Seq: 1}
+	for i := range p.Amount(6) {
+		customerPays(fixture.Spend(shop, 10+i), fixture.Spend(shop, 20+i))
+		shopPays(append(slices.Repeat([]p.Entry{wage}, int(i*i)), p.Entry{To: customer, Amount: 1 + i, Refund: earlier}, wage)...)
+	}
+	shopPays(fixture.Spend(shop, 777), fixture.Spend(999, 777))
+	workerPays(p.Entry{To: shop, Amount: 777, Refund: earlier})
+	return s
+}
+
+func (s *staffedShop) read(key p.PublicKey, q p.Query) *p.View {
+	if q.Account, q.Key = s.id, key; q.Height == 0 {
+		q.Height = s.Height()
+	}
+	return fixture.Must(s.View(&q))
+}
+
+func amountsOf(lines []p.Line) (amounts []p.Amount) {
+	for _, line := range lines {
+		amounts = append(amounts, line.Amount)
+	}
+	return amounts
+}
+
+func TestAStaffTillsStatementHasEverySaleAndRefundInFullPages(t *testing.T) {
+	s := newStaffedShop(t, 2)
+	for _, newest := range []bool{false, true} {
+		for size := 1; size <= len(s.sales)+1; size++ {
+			var got []p.Amount
+			for q := (p.Query{Kind: p.QueryStatement, Limit: size, Newest: newest}); ; {
+				page := s.read(s.till, q).Statement
+				require.NotEmpty(t, page.Entries, "a cursor must not tell of lines that are withheld")
+				if got, q.Cursor = append(got, amountsOf(page.Entries)...), page.Next; len(page.Next) == 0 {
+					break
+				}
+				require.Len(t, page.Entries, size)
+			}
+			if newest {
+				slices.Reverse(got)
+			}
+			require.Equal(t, s.sales, got)
+		}
+	}
+}
+
+func TestNoQueryTellsAStaffTillOfOtherMoney(t *testing.T) {
+	s := newStaffedShop(t, 2)
+	update := s.read(s.till, p.Query{Kind: p.QueryUpdate, Limit: 200, Newest: true, Named: true, Spends: s.spends})
+	require.ElementsMatch(t, s.sales, amountsOf(update.Statement.Entries))
+	require.Equal(t, p.Names{s.customer: "Member"}, update.Names)
+	for _, account := range []*p.AccountView{update.Account, s.read(s.till, p.Query{Kind: p.QueryAccount}).Account} {
+		require.True(t, account.SalesOnly)
+		require.NotRegexp(t, `"(balance|limit|set_limit|escrow|free|advance_cap|dues_owed|tip|used|want|expires)":[^0]`, string(fixture.Must(json.Marshal(account))))
+	}
+	told := func(view *p.View) (amounts []p.Amount) {
+		for _, v := range view.Spends {
+			if v.Line != nil {
+				amounts = append(amounts, v.Line.Amount)
+			} else {
+				equal(t, v, p.SpendView{SpendID: v.SpendID})
+			}
+		}
+		return amounts
+	}
+	require.ElementsMatch(t, s.sales, told(s.read(s.till, p.Query{Kind: p.QuerySpends, Spends: s.spends})))
+	receipts := append([]p.Amount{777, 777}, s.sales...) // it may have been shown the shop's own payment, and the worker's refund
+	require.ElementsMatch(t, receipts, told(update))
+	require.ElementsMatch(t, receipts, told(s.read(s.till, p.Query{Kind: p.QuerySpends, Spends: s.spends, ShortHashes: s.hashes})))
+
+	require.NotZero(t, s.read(s.owner, p.Query{Kind: p.QueryAccount}).Account.Balance)
+	require.Contains(t, amountsOf(s.read(s.owner, p.Query{Kind: p.QueryStatement}).Statement.Entries), p.Amount(777))
+}
+
+func TestAStaffTillIsScreenedAtEveryHeightOnceAllNodesHaveTheRule(t *testing.T) {
+	s := newStaffedShop(t, 1)
+	old := p.Query{Kind: p.QueryStatement, Height: s.Height()}
+	require.Equal(t, s.read(s.owner, old), s.read(s.till, old), "nodes that are not upgraded must co-sign it")
+	s.Amend(func(b *p.Bylaws) { b.Rules = 2 })
+	require.Equal(t, s.sales, amountsOf(s.read(s.till, old).Statement.Entries))
+}

@@ -1,0 +1,126 @@
+package recovery
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+var (
+	freezeFormat   = disk.Format{Magic: "TLYfreez", Version: 1}
+	restoredFormat = disk.Format{Magic: "TLYputbk", Version: 1}
+	orderFormat    = disk.Format{Magic: "TLYrecov", Version: 1}
+)
+
+func freezePath(h *home.Home) string   { return filepath.Join(h.RecoveryDir(), "freeze") }
+func restoredPath(h *home.Home) string { return filepath.Join(h.RecoveryDir(), "restored") }
+
+// Freeze keeps a node, running or not, out of consensus until a recovery has ended an epoch, or a later one.
+func Freeze(h *home.Home, epoch uint32) error {
+	return write(h, freezeFormat, freezePath(h), binary.BigEndian.AppendUint32(nil, epoch))
+}
+
+// Thaw undoes Freeze, unless the node is bound by an order to end the roster's epoch.
+func Thaw(h *home.Home, roster *protocol.Roster) (bound bool, err error) {
+	pledged, err := readPledge(h)
+	if bound = pledged != nil && pledged.epoch >= roster.Epoch(); bound || err != nil {
+		return bound, err
+	}
+	return false, remove(h, freezePath(h))
+}
+
+// recoveredSince reports whether a recovery has ended an epoch, or a later one.
+func recoveredSince(roster *protocol.Roster, epoch uint32) bool {
+	return slices.ContainsFunc(roster.HandoversSince(epoch), func(h protocol.Confirmation) bool { return h.Result.Command != protocol.ShortHash{} })
+}
+
+// WatchForFreeze notices when the operator freezes or thaws the node.
+func (r *Recovery) WatchForFreeze(ctx context.Context) error {
+	for throttle.Sleep(ctx, watchEvery) == nil {
+		if err := r.readFreeze(); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *Recovery) readFreeze() error {
+	data, err := freezeFormat.ReadFile(disk.OS, freezePath(r.host.Home))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) { // Only a pledge is needed for safety.
+		r.frozenIn.Store(nil)
+		return nil
+	} else if err == nil {
+		r.frozenIn.Store(new(binary.BigEndian.Uint32(data)))
+	}
+	return err
+}
+
+// Restored tells a stopped node that its disk has been put back to an earlier state. From its next start it counts as
+// an empty one does: it sits out the blocks in flight, and its archive is not intact until it has voted again.
+func Restored(h *home.Home) error { return write(h, restoredFormat, restoredPath(h), nil) }
+
+// heedRestored carries out what Restored has noted.
+func (r *Recovery) heedRestored() error {
+	path := restoredPath(r.host.Home)
+	if _, err := disk.OS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := r.distrust(); err != nil {
+		return err
+	}
+	return remove(r.host.Home, path)
+}
+
+// distrust gives up all on the disk that vouches for the node. What binds it stays.
+func (r *Recovery) distrust() error {
+	err := errors.Join(consensus.Distrust(r.host.Home.EngineDir(), r.host.Mesh.Self()), r.host.Store.UnmarkIntact())
+	if pledged := r.pledge.Load(); pledged != nil {
+		err = errors.Join(err, r.savePledge(pledge{epoch: pledged.epoch, endorsed: pledged.endorsed, signed: pledged.signed}))
+	}
+	return err
+}
+
+// convertOrders takes over the orders to recover that release 1 left in the folder. A node that had one had promised
+// to confirm nothing more in that epoch, which is now a pledge.
+func (r *Recovery) convertOrders() error {
+	h := r.host.Home
+	orders := disk.Series{FS: disk.OS, Folder: h.RecoveryDir(), Suffix: ".order"}
+	epochs, err := orders.Heights()
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(epochs) == 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	epoch := slices.Max(epochs)
+	data, err := orderFormat.ReadFile(disk.OS, orders.Path(epoch))
+	if err != nil && !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	// Its first byte says that the disk was put back. If that recovery had got as far as its engine, the node may have
+	// signed a handover that it has no record of.
+	_, noEngine := disk.OS.Stat(filepath.Join(h.RecoveryDir(), "engine"))
+	if err != nil || data[0] == 1 || noEngine == nil && epoch >= uint64(r.host.Roster().Epoch()) {
+		if err := r.distrust(); err != nil {
+			return err
+		}
+	}
+	err = r.savePledge(pledge{epoch: uint32(epoch)})
+	for _, epoch := range epochs {
+		if err == nil {
+			err = remove(h, orders.Path(epoch))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return sweep(h, "engine", ".offer")
+}

@@ -1,0 +1,116 @@
+package node_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// No look-up ever ends, and a thousand wait at one node. Were they its load, it would let in fifteen callers a second.
+func TestLong_ReadsOfEndlessCostHoldUpNoRefill(t *testing.T) {
+	const members, readers, refills = 20, 50, 20
+	quirk := "never finishes a look-up"
+	c := startCommittee(t, 4, map[int]string{0: quirk, 1: quirk, 2: quirk, 3: quirk})
+	for range members {
+		c.enrol()
+	}
+	node := c.Roster.Charter.Nodes[0]
+	reading, stop := context.WithCancel(c.ctx)
+	var reads sync.WaitGroup
+	var answered, putOff atomic.Int64
+	defer func() { stop(); reads.Wait() }()
+	for i := range members * readers {
+		m := c.members[i%members]
+		reads.Go(func() {
+			for counted := false; throttle.Sleep(reading, 100*time.Millisecond) == nil; {
+				_, err := c.transport.Read(reading, node, c.query(0, m.Key, protocol.Query{Kind: protocol.QueryUpdate, Account: m.Account}))
+				if err == nil {
+					answered.Add(1)
+				} else if protocol.CodeOf(err) == protocol.Busy && !counted {
+					counted = putOff.Add(1) > 0
+				}
+			}
+		})
+	}
+	c.await("most readers to be told that their turn has not come", func() bool {
+		require.Zero(t, c.metric(0, "tallyline_load"), "reads slow the door")
+		return putOff.Load() > members*readers/2
+	})
+
+	var syncs errgroup.Group
+	for _, m := range c.members {
+		syncs.Go(func() error {
+			for request := range uint64(refills) {
+				fresh := dial.New(dial.Options{})
+				_, err := fresh.Submit(c.ctx, node, c.signSync(m.Key, m.Device, request+1), 0)
+				if fresh.Close(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, syncs.Wait(), "each refill is confirmed at its first try, over a new connection")
+	require.Zero(t, answered.Load())
+}
+
+// Nothing is submitted after the rush, and the heartbeat is 30 s. So the node itself must have the block made that ends it.
+func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	shop, late := c.enrol(), c.enrol()
+	for range 60 {
+		c.enrol()
+	}
+	payers := c.members[2:]
+	syncAll := func(members []*member) {
+		var syncs errgroup.Group
+		for _, m := range members {
+			syncs.Go(func() error { return m.sync(c.ctx) })
+		}
+		require.NoError(t, syncs.Wait())
+	}
+	syncAll(c.members)
+
+	var dials, commands atomic.Int64
+	transport := dial.New(dial.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+	defer transport.Close()
+	own := client.New(c.Roster, transport, client.Options{
+		Patience: patience, First: c.Roster.Charter.Nodes[0], Confirmed: func([]byte, *protocol.Confirmation) { commands.Add(1) },
+	})
+	var first client.Reconnected
+	for first.Appointment == nil { // On a busy machine, the rush may be over before the shop has synced.
+		fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
+		for _, m := range payers {
+			for range 500 {
+				require.NoError(t, m.pay(late, 1))
+			}
+		}
+		time.Sleep(2 * time.Second) // An account adds to a rush only so often.
+		require.NoError(t, shop.sync(c.ctx))
+		syncAll(payers)
+		first = fixture.Must(own.Reconnect(c.ctx, shop.device, client.ReconnectOptions{Returning: true}))
+	}
+	commands.Store(0)
+	require.NoError(t, late.sync(c.ctx))
+	require.NoError(t, own.Await(c.ctx, first.Appointment))
+	last := fixture.Must(own.Reconnect(c.ctx, shop.device, client.ReconnectOptions{Keeps: first.Appointment, MaxNews: 1}))
+	require.Equal(t, []any{false, 1, 1}, []any{last.Synced.Rush, len(last.Settled.Paid), len(last.News)})
+	require.Equal(t, []int64{1, 0}, []int64{dials.Load(), commands.Load()})
+	require.Less(t, last.Account.Time.Std().Sub(late.client.Newest().Time.Std()), 25*time.Second, "it waited for a heartbeat")
+}

@@ -1,0 +1,174 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// DefaultGeneration trades memory, at about 36 bytes an item, against the reads that a query makes: one for each generation.
+const DefaultGeneration = 4 << 20
+
+// A generation holds the items of the latest postings, in the ledger's order. It is only
+// appended to, so a copy can be read without a lock, all but its newest.
+type generation struct {
+	start    uint64 // the last posting before it
+	above    uint64 // the last height before it
+	postings []span
+	count    uint32 // of items
+	chunks   []*[chunkItems]item
+	accounts protocol.AccountID // the first number that no account has had
+	// newest has, by account, one more than the index of its last item. It ends at the
+	// highest account with an item, since an accepted loss leaves many numbers vacant.
+	newest []uint32
+}
+
+// chunkItems lets a generation grow without being copied.
+const chunkItems = 1 << 10
+
+// A span is one posting's items.
+type span struct {
+	first  uint32
+	bodies []byte
+}
+
+type item struct {
+	account protocol.AccountID
+	earlier uint32 // one more than the index of the account's item before this one
+	posting uint32 // counted from the generation's first
+	body    uint32 // its offset among that posting's
+}
+
+func generationAfter(at progress) *generation {
+	return &generation{start: at.Postings, above: at.Height}
+}
+
+func (g *generation) item(i uint32) *item { return &g.chunks[i/chunkItems][i%chunkItems] }
+
+func (g *generation) add(p *prepared) {
+	g.accounts = max(g.accounts, max(p.Accounts, p.Account, p.To)+1)
+	posting, offset := uint32(len(g.postings)), uint32(0)
+	g.postings = append(g.postings, span{g.count, p.bodies})
+	for _, account := range p.accounts {
+		if g.count%chunkItems == 0 {
+			g.chunks = append(g.chunks, new([chunkItems]item))
+		}
+		it := g.item(g.count)
+		*it = item{account: account, posting: posting, body: offset}
+		g.count++
+		if account < g.accounts { // A spend to any other has bounced, and is in no payee's statement.
+			g.newest = grown(g.newest, int(account)+1)
+			it.earlier, g.newest[account] = g.newest[account], g.count
+		}
+		offset += uint32(len(bodyAt(p.bodies[offset:])))
+	}
+}
+
+// read returns an item's position and body.
+func (g *generation) read(i uint32) (position, body) {
+	it := g.item(i)
+	p := &g.postings[it.posting]
+	return positionOf(g.start+uint64(it.posting)+1, uint64(i-p.first)), bodyAt(p.bodies[it.body:])
+}
+
+// find visits those of some wants in the generation that are listed under an account. Like sorted, it lets its misses of the cache overlap.
+func (g *generation) find(account protocol.AccountID, wants []want, visit func(want, body)) {
+	var items [batch]item
+	var bodies [batch]body
+	for wants := range slices.Chunk(wants, batch) {
+		for n, w := range wants {
+			items[n] = *g.item(g.postings[w.at().number()-g.start-1].first + uint32(w.at().slot()))
+		}
+		g.fetch(items[:len(wants)], &bodies)
+		for n, w := range wants {
+			if items[n].account == account {
+				visit(w, bodies[n])
+			}
+		}
+	}
+}
+
+// batch is how many items are fetched from memory together.
+const batch = 64
+
+func (g *generation) fetch(items []item, bodies *[batch]body) {
+	for n := range items {
+		bodies[n] = bodyAt(g.postings[items[n].posting].bodies[items[n].body:])
+	}
+}
+
+// A chain is one account's view of a generation at some moment.
+type chain struct {
+	generation
+	from uint32 // the account's newest
+}
+
+func (g *generation) chainOf(account protocol.AccountID) chain {
+	if int(account) >= len(g.newest) {
+		return chain{*g, 0}
+	}
+	return chain{*g, g.newest[account]}
+}
+
+// take visits a walk's items in the chain, and reports whether the walk should go on.
+func (c *chain) take(w walk) bool {
+	var later []uint32
+	for next := c.from; next > 0; next = c.item(next - 1).earlier {
+		number := c.start + uint64(c.item(next-1).posting) + 1
+		if number < w.low {
+			break
+		} else if number > w.high {
+			continue
+		} else if !w.backward {
+			later = append(later, next-1)
+		} else if !w.visit(c.read(next - 1)) {
+			return false
+		}
+	}
+	for _, i := range slices.Backward(later) {
+		if !w.visit(c.read(i)) {
+			return false
+		}
+	}
+	return true
+}
+
+// byAccount returns the items' indexes, sorted by account and then by position.
+func (g *generation) byAccount() []uint32 {
+	unopened := g.accounts
+	next, order := make([]uint32, unopened+2), make([]uint32, g.count)
+	for i := range g.count {
+		next[min(g.item(i).account, unopened)+1]++
+	}
+	for account := range unopened {
+		next[account+1] += next[account]
+	}
+	bounced := order[next[unopened]:]
+	for i := range g.count {
+		place := &next[min(g.item(i).account, unopened)]
+		order[*place] = i
+		*place++
+	}
+	slices.SortFunc(bounced, func(a, b uint32) int {
+		return cmp.Or(cmp.Compare(g.item(a).account, g.item(b).account), cmp.Compare(a, b))
+	})
+	return order
+}
+
+// sorted visits all the items in that order. They lie all over memory, so it
+// fetches a batch at a time, in short loops whose misses of the cache overlap.
+func (g *generation) sorted(visit func(protocol.AccountID, position, body)) {
+	var items [batch]item
+	var bodies [batch]body
+	for indexes := range slices.Chunk(g.byAccount(), batch) {
+		for n, i := range indexes {
+			items[n] = *g.item(i)
+		}
+		g.fetch(items[:len(indexes)], &bodies)
+		for n, i := range indexes {
+			it := &items[n]
+			visit(it.account, positionOf(g.start+uint64(it.posting)+1, uint64(i-g.postings[it.posting].first)), bodies[n])
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sort"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ferrowmere.coop/tallyline/internal/store/archive"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A reader serves one query. It keeps its first error, and what it returns after that counts for nothing.
+type reader struct {
+	x     *Index
+	now   progress
+	err   error
+	rows  map[byte]*pebble.Iterator // by the kind of row
+	texts strings.Builder
+	*scratch
+}
+
+// scratch is the memory that a query needs only while it runs, which is far more than its answer.
+type scratch struct {
+	buffer      []byte
+	found       []found // in the buffer
+	lines, page []protocol.Line
+	searches    []search
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// read calls use once the index has reached a height.
+func (x *Index) read(ctx context.Context, height uint64, use func(*reader)) error {
+	return x.at(ctx, height, func(now progress) error { return x.browse(now, use) })
+}
+
+func (x *Index) browse(now progress, use func(*reader)) error {
+	r := &reader{x: x, now: now, rows: map[byte]*pebble.Iterator{}, scratch: scratches.Get().(*scratch)}
+	defer scratches.Put(r.scratch)
+	use(r)
+	for _, rows := range r.rows {
+		r.check(rows.Close())
+	}
+	return r.err
+}
+
+func (r *reader) check(err error) (ok bool) {
+	r.err = cmp.Or(r.err, err)
+	return r.err == nil
+}
+
+// move moves the iterator for a kind of row, and returns the row that it comes to, if its key has the
+// prefix. That is valid until the next move among that kind. An iterator sees the rows as of its first move.
+func (r *reader) move(prefix []byte, to func(*pebble.Iterator) bool) (key, value []byte, ok bool) {
+	rows, err := r.rows[prefix[0]], error(nil)
+	if rows == nil {
+		if rows, err = r.x.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix[0]}, UpperBound: []byte{prefix[0] + 1}}); err != nil {
+			return nil, nil, r.check(err)
+		}
+		r.rows[prefix[0]] = rows
+	}
+	if !to(rows) || !bytes.HasPrefix(rows.Key(), prefix) {
+		r.check(rows.Error())
+		return nil, nil, false
+	}
+	value, err = rows.ValueAndErr()
+	return rows.Key(), value, r.check(err)
+}
+
+// seek moves to the first row from a key on, if that shares so many of its bytes.
+func (r *reader) seek(from []byte, shared int) (key, value []byte, ok bool) {
+	return r.move(from[:shared], func(rows *pebble.Iterator) bool { return rows.SeekGE(from) })
+}
+
+// each visits the rows of one kind, from a key on.
+func (r *reader) each(from []byte, visit func(key, value []byte)) {
+	for key, value, ok := r.seek(from, 1); ok; key, value, ok = r.move(from[:1], (*pebble.Iterator).Next) {
+		visit(key, value)
+	}
+}
+
+// row returns that of a posting which must exist. It is valid until the next call.
+func (r *reader) row(number uint64) row {
+	key := postingKey(number)
+	_, value, ok := r.seek(key, len(key))
+	if !ok {
+		r.check(fmt.Errorf("posting %d is missing", number))
+		return row{}
+	}
+	p, err := readRow(value)
+	r.check(err)
+	return p
+}
+
+// posting is row, with a long run's entries fetched from the archive.
+func (r *reader) posting(number uint64) protocol.Posting {
+	p := r.row(number)
+	if p.part.Size > 0 && r.err == nil {
+		if p.Run.Data, r.err = r.x.archive.ReadPart(p.part); r.err != nil && r.err != archive.ErrOtherPart {
+			r.err = archiveError{r.err}
+		}
+	}
+	return p.Posting
+}
+
+func (r *reader) head(number uint64) (h head) {
+	r.x.mu.RLock()
+	kept := r.x.heads.numbered(number)
+	if kept != nil {
+		h = *kept
+	}
+	r.x.mu.RUnlock()
+	if kept == nil {
+		h = new(r.row(number)).head()
+	}
+	return h
+}
+
+// lastAt returns the number of the last posting up to a height.
+func (r *reader) lastAt(height uint64) uint64 {
+	return uint64(sort.Search(int(r.now.Postings), func(before int) bool { return r.head(uint64(before)+1).height > height }))
+}
+
+// runFrom returns the number of a device's first run that ends at a spend or later, or 0.
+func (r *reader) runFrom(id protocol.SpendID) uint64 {
+	_, value, _ := r.seek(runKey(id.Device, id.Seq), pairPrefix)
+	number, _ := binary.Uvarint(value)
+	return number
+}
+
+// tableFrom returns a group's table in the first generation that has one, and that ends at a posting or later.
+func (r *reader) tableFrom(g group, number uint64) (table, bool) {
+	key, value, ok := r.seek(tableKey(g, number), pairPrefix)
+	if !ok {
+		return table{}, false
+	}
+	return readTable(key, value), true
+}
+
+// inMemory returns an account's view of the generations that are not on disk yet, oldest first. Call it before
+// any table is read: the tables then have all the postings up to the first one's start.
+func (r *reader) inMemory(account protocol.AccountID) (chains []chain) {
+	r.x.mu.RLock()
+	defer r.x.mu.RUnlock()
+	if r.x.ended != nil {
+		chains = append(chains, r.x.ended.chainOf(account))
+	}
+	return append(chains, r.x.growing.chainOf(account))
+}
+
+// text makes a string of b. One allocation serves many.
+func (r *reader) text(b []byte) string {
+	if r.texts.Cap()-r.texts.Len() < len(b) {
+		r.texts.Reset()
+		r.texts.Grow(1 << 10)
+	}
+	r.texts.Write(b)
+	return r.texts.String()[r.texts.Len()-len(b):]
+}

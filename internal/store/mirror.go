@@ -1,0 +1,94 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/store/archive"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Mirror is a store with only an archive, which takes only certified blocks. Its Store can be read and scrubbed, but has no History.
+type Mirror struct {
+	*Store
+	// passing is the height of a certificate that is on disk only until a later one is, or 0.
+	passing uint64
+}
+
+// OpenMirror is Open for a Mirror.
+func OpenMirror(folder string, o Options) (*Mirror, error) {
+	fsys, s := cmp.Or(o.FS, disk.OS), &Store{log: cmp.Or(o.Log, slog.Default())}
+	err := disk.MakeFolder(fsys, folder)
+	if err == nil {
+		s.lock, err = lock(fsys, folder)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.archive, err = archive.Open(fsys, fsys.PathJoin(folder, archiveFolder), cmp.Or(o.VolumeSize, archive.DefaultVolumeSize), s.log)
+	if err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	m := &Mirror{Store: s}
+	if err := s.keeper.open(s.archive); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	return m, nil
+}
+
+// Add durably appends blocks, with the verified certificate of the last. That is nil if a later one vouches for them.
+func (m *Mirror) Add(blocks []*protocol.Block, certificate *protocol.Certificate) error {
+	for _, block := range blocks {
+		record := archive.Record{Height: block.Height, Data: block.Encode()}
+		if err := m.archive.Append(record); err != nil {
+			return err
+		}
+		m.keeper.appended(len(record.Data))
+	}
+	if _, err := m.archive.Sync(); err != nil || certificate == nil {
+		return err
+	}
+	return m.Prove(certificate, false)
+}
+
+// Prove durably keeps the verified certificate of a block that the mirror has. Unless it must be kept, as a handover's
+// must, it stays only if a node would keep it, and otherwise gives way to the next.
+func (m *Mirror) Prove(certificate *protocol.Certificate, mustKeep bool) error {
+	record := archive.Record{Height: certificate.Outcome.Height, Data: certificate.Encode()}
+	if record.Height < m.passing {
+		return m.archive.AddCertificates(record)
+	}
+	if err := m.archive.ReplaceCertificate(m.passing, record); err != nil {
+		return err
+	}
+	m.keeper.consider(certificate) // Only now is it told to those who ask.
+	select {
+	case <-m.keeper.due:
+		mustKeep = true
+	default:
+	}
+	if m.passing = record.Height; mustKeep {
+		m.passing = 0
+	}
+	return nil
+}
+
+// HashAt returns the hash of a durable block's outcome, or the ledger's id for height 0.
+func (m *Mirror) HashAt(ctx context.Context, ledger protocol.Hash, height uint64) (protocol.Hash, error) {
+	const oneBlock = 4 // the least room for which a run has any
+	hash, run, err := m.RunTo(ctx, ledger, height, oneBlock)
+	if err != nil || height == 0 {
+		return ledger, err
+	}
+	block, err := protocol.DecodeBlock(run[0])
+	if err != nil {
+		return hash, err
+	}
+	return block.OutcomeHash(ledger, hash), nil
+}
+
+// Close lets go of the folder.
+func (m *Mirror) Close() error { return errors.Join(m.archive.Close(), m.lock.Close()) }

@@ -1,0 +1,22 @@
+Status: open
+
+Found by: the lab, once [its payments were real](../an-honest-lab.md), at 610fe6f2.
+
+# 1000: A very long log waits for hours
+
+**How it shows.** `workloads/corners/long-logs.json --seed 77` breaks `eventually_confirmed`. Four devices carry 110,000 to 300,000 spends each. Each has 94,500 confirmed,
+and then gets `over_budget`. By arithmetic, the longest would take ten hours more. Nothing is lost. The workload passed while the lab's entries had no notes.
+
+**Cause.** A device's budget of archive is 2 MiB, and then 128 bytes a second. That held 300,000 entries of 7 bytes. Real ones take 13 to 39.
+
+**What was weighed.** None of this was built.
+
+| Option | Why not yet |
+|---|---|
+| A budget of 8 MiB | A liar with one member's key could then add four times as much, which `TestLong_OneLiarWithOneMembersKeyCannotFillEveryArchive` forbids. |
+| Charge new entries a quarter of their bytes | A member who pays their own account could then keep up four times the rate for ever, which is more than the runbook plans for the whole ledger. |
+| A third budget, of 6 MiB with a very slow rate, for full segments that are wholly new | The likeliest fix. It needs a field in the checkpoint, and a longer log in `TestALogThatIsOverTheBudgetIsOnlyDelayed`. Each new device would bring a fresh one, so it should be the account's. |
+
+Any of them also needs a faster allowance at admission. At 50 KB a second, 7.5 MB take 150 s, and the workload's links are slow for the first 64 of its 179.
+
+**Test.** `TestALogOfAHundredThousandRealSpendsIsConfirmedAtOnce` in `internal/ledger`, expected to fail.

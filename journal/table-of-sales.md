@@ -1,0 +1,65 @@
+# One table of sales
+
+## The problem
+
+Twenty functions in ten files decided what state a sale was in, and four stores held it: the inbox in the device's record, the shelf, the history's pages and the wallet's notes.
+Verdicts were stored and then patched, so each fix bred another. Bugs 299, 877, 883, 884 and 885 had each been tried and given up, because the patch broke something else.
+Nothing was indexed. In Chromium at a quarter of its speed, a till whose account has 20,000 sales a day took 20 s for a sale after a week, and 63 s after a month.
+
+## The design
+
+[device.md](../docs/device.md#the-table-of-sales) describes it. A row holds facts, `Judge` derives the state, and `Table.file` is the only writer of rows. It works out the index entries and totals of the old and the new row from `Judge`, and writes the difference. So no other code can leave an index stale.
+
+| Choice | Taken | Why not the other |
+|---|---|---|
+| A row's key | its date, and the device's own count | Keyed by payer, number and hash, each sync would write to as many pages as it has lines, and each list would be a join. Only a 20-byte index entry is scattered now. The date is the payer's only within bounds that the till or the ledger sets, which is what ends 884. |
+| What was wrong with a receipt | a set of findings, of which the worst gives the reason | One stored reason had to be patched when stretches arrived, or the statement listed the payment. |
+| The device's own payments | in the log alone, until the statement has them | Copying them into the table would give a payment two commits, and let a damaged table stop paying. The cost is that a list merges in the log's tail. |
+| A loss | one pass over the rows rebuilds the indexes, and changes no fact | Testing stamps on reading gives each row's state, but cannot say which rows to ask about, or keep totals. The log's few facts share one stamp, and are still rewritten together. |
+| A stamp | epoch and height; any accepted loss ends all earlier ones | We first meant a fact below the restart's height to survive. But nodes that were rolled back may use those heights again before anybody notices. |
+| The window | a grant's lifetime, or 50,000 rows if that is more | A window of time alone would take a household's history off its phone for no gain. |
+| Forgetting | a bill, its parts and their refunds together | One part at a time makes a paid bill look owed. |
+| A gap | starts at a height, with a new kind of cursor | Each gap used to be fetched from the newest line down. Under version 1 of the rules it still is. |
+| A damaged table | salvage what can be read, and doubt earlier receipts | The history used to mend itself, and it now shares a file with the receipts. Failing until somebody moves the file would stop a till for one bad old row. |
+| The upgrade | copy, then rewrite the record, then delete | Moving page by page would need less room, but the wallet's dates and the counted parts belong to lines on any page. |
+
+`not_added_up` went, because one transaction keeps a receipt and adds up its bill. That also ends the race of two tabs that each scanned half of a bill.
+
+## Wrong guesses
+
+- We meant to cache a long receipt's stretches. They are counted back from the payment, and sign its total, so each differs from the last receipt's.
+- A request's row was first dated by the till's last sync. A till that had been offline for two weeks then dropped its new requests at the next sync.
+- After damage, a till first doubted every receipt whose grant was older, which is every customer for up to two weeks. A request that was made since is now exempt.
+- We hid an open bill if the statement lacked its parts, as the old code did by accident. Tidying then took the bill for closed, and dropped it.
+
+- A refusal was first final until the next loss. But a device that was unknown can regain its number, and its sales are then paid. A line with a later stamp now voids the refusal. A model's review of the real programs found this.
+
+- The same review paid a name twice by deleting the table, so the record now keeps 11 bytes for each lasting name. It also had a counted part called good after an upgrade from a folder with no history, so the old runs of counted parts are kept.
+- Salvage first read each kind of row only from its two ends. With one bit flipped in each of 200 tills' files, 9 lost all 12 of their unsettled receipts, and 5 reported a sale twice. A folder's salvage now also scans every page for rows with good checksums, and doubts the open receipts. Of 50 more tills, none lost a receipt, one lost a hand-in, and two reported sales again, each with its warning.
+
+## What it costs, and what is missed
+
+These are single runs on four cores of a shared machine. [performance.md](../docs/performance.md) has the wallet's times.
+
+| | Measured |
+|---|---|
+| A receipt in the lab: keep, plan, apply (`BenchmarkSettling` in `device`) | 1.5, 1.0 and 1.6 µs |
+| The lab's devices in `reconnect` at scale 0.01 | 22.6 s of CPU, against 29 s just before |
+| The 500th and the 10,000th payment with no signal, on the command line (medians of 20, alternating) | 21 and 54 ms |
+| Lines of Go in `device`, `client`, `member` and the wallet, without tests | about 16,500, against 12,653 before |
+
+We wanted the 10,000th payment to be as quick as the 500th. Finding entries in the log no longer depends on its length. But that receipt has 19 stretches to seal and sign, and is half a megabyte. Only a change to the protocol would end that.
+
+We also wanted fewer lines, and have a third more. About 1,400 are the ordered store, and about 600 the upgrade. The window, salvage, `device move`, names and searching beyond the window are new too. The rules for receipts and bills did not shrink, since every case is still held.
+
+## What is left
+
+- `Client.Refresh` keeps the news in a second transaction, after `Settle` has applied the receipts' fates. One exchange could do both.
+- The fates of the device's own payments, and its list of stopped devices, are still in its record, and `doubtThePast` rewrites them after a loss.
+- Package `device` repeats the names of the table's states and codes as aliases.
+- `lab/story` and the markets use `Light` devices, which keep no statement. Only the random stories in `member` and the browser's storm cover the table with one.
+- Tests that forge receipts, stage a rush or script the nodes are still Go, in `client` and `device`. The rest are transcripts in `member/testdata`.
+- The pass after a loss is one transaction, and was not timed on a full table. Nor was the upgrade of a very busy till.
+- A receipt has one copy. Damage to that very row, or to its hand-in, leaves the sale to be paid when its payer syncs.
+- A table that cannot be opened for another reason than damage, such as its file's owner, fails a sync.
+- A shop's service will need an index by order of change, for events after a cursor.

@@ -1,0 +1,81 @@
+// Package member is all that a member does with one device: asking for payments, paying, taking receipts, refunding,
+// looking through sales and syncing. The command line and the wallet only show its results.
+//
+// It remembers nothing between calls, so any number of programs may share a device. After a write by any of them, ask again.
+package member
+
+import (
+	"context"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// An Account is a member's account, as one device has it. It is safe for concurrent use.
+type Account struct{ Device *device.Device }
+
+// A Summary is what the first screen says of the account's money. Making it reads no payment but the device's own latest.
+type Summary struct {
+	Heard sales.Heard
+	// Balance is the last that is known, less what this device has paid since.
+	Balance protocol.Amount
+	// Arriving is on good receipts. It is counted apart, because it cannot be spent yet.
+	Arriving protocol.Amount
+	// Lacks says that older payments are still to be fetched, and Behind that the newest may be missing until a sync reads them.
+	Lacks, Behind bool
+	// Since is 0 if the device keeps the whole history. Otherwise only the nodes have all that was confirmed up to then.
+	Since protocol.Time
+}
+
+// Summary needs no network.
+func (a Account) Summary() (Summary, error) {
+	return device.FromTable(a.Device, func(t *sales.Table) Summary {
+		heard := t.LastHeard()
+		return Summary{heard, t.Balance(heard), t.Arriving, t.Lacks(), t.Behind != 0, t.Floor.At}
+	})
+}
+
+// NameOf returns an account's attested name, or "" if the device has not heard it.
+func (a Account) NameOf(account protocol.AccountID) string {
+	name, _ := device.FromTable(a.Device, func(t *sales.Table) string { return t.NameOf(account) })
+	return name
+}
+
+func (a Account) edit(work func(*sales.Table)) error {
+	return a.Device.Table(func(t *sales.Table) error {
+		work(t)
+		return nil
+	})
+}
+
+// oldPages bounds how long one Sync spends on the history from before the device's first.
+const oldPages = 5
+
+// Sync is all that needs signal: Refresh, and then Fill until the device has all that has happened since its last sync.
+func (a Account) Sync(ctx context.Context, c *client.Client, o client.ReconnectOptions) (client.Reconnected, error) {
+	r, err := a.Refresh(ctx, c, o)
+	for old := 0; err == nil && old < oldPages && r.MaxNews > 0 && r.Account != nil && r.Quiet; {
+		known, unread := a.Device.Statement()
+		if unread != nil || !known.Lacks() {
+			return r, unread
+		} else if known.Gaps[0].Since == 0 {
+			old++
+		}
+		var paid []sales.PaidBill
+		paid, err = c.Fill(ctx, a.Device)
+		r.Bills = append(r.Bills, paid...)
+	}
+	return r, err
+}
+
+// Refresh hands over the log, gets a refill, settles receipts, and reads the account and its newest lines.
+// It is for a caller that shows that at once, and calls Client.Fill afterwards while the Summary Lacks.
+func (a Account) Refresh(ctx context.Context, c *client.Client, o client.ReconnectOptions) (client.Reconnected, error) {
+	_ = a.edit(func(t *sales.Table) { // no refill fails for want of it
+		// A new member may open a stall before the next sync, so every device counts as a till unless its history shows only payments out.
+		o.Till = o.Till || t.Top == 0 || t.HasSold
+	})
+	return c.Refresh(ctx, a.Device, o)
+}

@@ -1,0 +1,123 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Draft is a payment that the member has yet to confirm.
+type Draft struct {
+	device.Bill
+	sales.Unpaid
+	Payee string            // its name, only if the request proves it
+	Note  string            // kept with the payment, if that answers a single request
+	Till  protocol.DeviceID // see TillOption
+}
+
+// Read drafts the payment that a payto URI asks for. That of a standing request has its note and till as the reference. It needs no network.
+func (a Account) Read(text string) (Draft, error) {
+	draft, err := a.parse(text)
+	if err != nil {
+		return draft, err
+	}
+	draft.Payee, _ = a.Device.PayeeName(text) // a request can be paid without it
+	draft.Unpaid, err = a.Device.Unpaid(draft.Bill)
+	return draft, err
+}
+
+func (a Account) parse(text string) (d Draft, err error) {
+	if d.Bill, err = device.ParseInvoice(a.Device.Roster().Ledger, text); err != nil {
+		return d, err
+	}
+	_, query, _ := strings.Cut(strings.TrimSpace(text), "?")
+	options, _ := url.ParseQuery(query) // ParseInvoice has checked it
+	if d.Note = client.Tidy(options.Get(NoteOption)); !d.Single {
+		d.Note, d.Till = client.Clip(d.Note, protocol.MaxRefBytes), parseTill(options.Get(TillOption))
+		d.Ref = WithTill(d.Note, d.Till)
+	}
+	return d, nil
+}
+
+// KeepPayee keeps the name on a request, for the history. Retired keys could name anyone anything, so their card names only the request that it is on.
+func (a Account) KeepPayee(text string, payee protocol.AccountID) {
+	epoch := a.Device.Roster().Epoch() // first, so that it is no newer than the card's
+	if name, _ := a.Device.LastingPayeeName(text); name != "" {
+		_ = a.edit(func(t *sales.Table) { // failing to is no reason not to pay
+			if t.Epoch == epoch {
+				t.KeepCardName(payee, name)
+			}
+		})
+	}
+}
+
+// Paid is a payment that is saved.
+type Paid struct {
+	device.Paid
+	ID string `json:"id"`
+	// Fetched says that the payment did not fit, and that the committee answered. It is set with an error too.
+	Fetched bool `json:"-"`
+}
+
+// Pay makes a payment once under a name. The same name and draft give the same answer again, and another draft fails with device.NameUsed.
+// With a client it first fetches any credit that the device lacks, as Client.Pay does. With nil it never touches the network.
+func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d Draft) (paid Paid, err error) {
+	if d.Name = name; name.Text == "" {
+		return paid, protocol.Errorf(protocol.Malformed, "a payment needs a name")
+	}
+	if d.Single && d.Note != "" {
+		_ = a.edit(func(t *sales.Table) { t.Ask(d.To, d.Ref, 0, d.Note) }) // no payment fails for want of its note
+	}
+	if c == nil {
+		paid.Paid, err = a.Device.Pay(d.Bill)
+	} else {
+		paid.Paid, paid.Fetched, err = c.Pay(ctx, a.Device, d.Bill)
+	}
+	if err == nil {
+		paid.ID = fmt.Sprintf("%d:%d", a.Device.Identity().Device, paid.Seq)
+	}
+	return paid, err
+}
+
+// DraftRefund drafts a payment that names the original. An amount of 0 means all that is left.
+func (a Account) DraftRefund(original protocol.SpendID, amount protocol.Amount) (Draft, error) {
+	refunds, err := a.Device.Refunds(original)
+	d, most := Draft{Bill: refunds.Rest}, refunds.Rest.Amount
+	if d.Amount = cmp.Or(amount, most); err == nil && (most == 0 || amount > most) {
+		err = protocol.Errorf(device.OverRefund, "%s of payment %d:%d is left to refund; pay any more as a plain payment", most, original.Device, original.Seq)
+	}
+	return d, err
+}
+
+// DraftRefundAs is DraftRefund for one that may have been paid under a name already. Pay then repeats its answer.
+func (a Account) DraftRefundAs(name device.Name, original protocol.SpendID, amount protocol.Amount) (Draft, error) {
+	earlier, found, err := a.Device.PaidAs(name)
+	if err == nil && !found {
+		return a.DraftRefund(original, amount)
+	}
+	return Draft{Bill: device.Bill{To: earlier.To, Amount: cmp.Or(amount, earlier.Amount), Refund: original}}, err
+}
+
+// Refund is DraftRefundAs and Pay.
+func (a Account) Refund(ctx context.Context, c *client.Client, name device.Name, original protocol.SpendID, amount protocol.Amount) (Paid, error) {
+	d, err := a.DraftRefundAs(name, original, amount)
+	if err != nil {
+		return Paid{}, err
+	}
+	return a.Pay(ctx, c, name, d)
+}
+
+// Receipt returns the receipt of a payment that is not confirmed, or is one of the last few.
+func (a Account) Receipt(seq uint64) (string, error) {
+	if text := a.Device.LastReceipt(seq); text != "" {
+		return text, nil
+	}
+	return a.Device.Receipt(seq)
+}

@@ -1,0 +1,193 @@
+package member_test
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const frozen = "../testdata/frozen/till"
+
+// A frozenTill is a copy of a folder that release 1.0.0 wrote, with what that release said of it.
+type frozenTill struct {
+	*testing.T `json:"-"`
+	dir        string
+
+	Charter *protocol.Charter
+	Now     time.Time
+	Texts   map[string]string
+	Lines   []protocol.SpendID
+	Lists   json.RawMessage
+	Loss    string
+}
+
+func copyFrozenTill(t *testing.T) *frozenTill {
+	f := &frozenTill{T: t, dir: t.TempDir()}
+	require.NoError(t, json.Unmarshal(fixture.Must(os.ReadFile(frozen+"/said.json")), f))
+	require.NoError(t, os.CopyFS(f.dir, os.DirFS(frozen+"/folder")))
+	return f
+}
+
+var errFull = errors.New("the disk is full")
+
+// A tiring folder takes some writes, and then no more. It hides the stamp, by which the device would know that it is a copy.
+type tiring struct {
+	device.Home
+	device.Upgradable
+	writes int
+}
+
+func (h *tiring) write(do func() error) error {
+	if h.writes--; h.writes < 0 {
+		return errFull
+	}
+	return do()
+}
+
+func (h *tiring) Replace(record []byte) error {
+	err := h.write(func() error { return h.Home.Replace(record) })
+	if err != nil { // as the contract asks, the next Lock must report a change
+		h.Home = reloading{h.Home, fixture.Must(h.OldList("../."))}
+	}
+	return err
+}
+
+type reloading struct {
+	device.Home
+	records [][]byte
+}
+
+func (r reloading) Lock() ([][]byte, bool, error) {
+	_, _, err := r.Home.Lock()
+	return r.records, true, err
+}
+
+func (h *tiring) DropOldLists() {
+	_ = h.write(func() error { h.Upgradable.DropOldLists(); return nil })
+}
+
+func (h *tiring) Store() ordered.Store                    { return h }
+func (h *tiring) View(f func(ordered.Reader) error) error { return h.Home.Store().View(f) }
+func (h *tiring) Update(f func(ordered.Writer) error) error {
+	return h.write(func() error { return h.Home.Store().Update(f) })
+}
+
+func (f *frozenTill) open(writes int) (member.Account, *tiring) {
+	storage := folder.Open(f.dir)
+	home := &tiring{storage, storage, writes}
+	config := device.Config{Roster: fixture.Must(protocol.NewRoster(f.Charter)), Now: func() time.Time { return f.Now }}
+	return member.Account{Device: fixture.Must(device.Open(home, config))}, home
+}
+
+func (f *frozenTill) show(a member.Account, name string) (member.Verdict, error) {
+	return a.Receive(fixture.Must(a.Device.ReadReceipt(strings.NewReader(f.Texts[name]))), sales.Counter{})
+}
+
+func (f *frozenTill) expectWhole() {
+	a, _ := f.open(math.MaxInt)
+	d := a.Device
+	require.JSONEq(f, string(f.Lists), string(fixture.Must(json.Marshal(map[string]any{
+		"receipts": fixture.Must(d.Receipts()), "bills": fixture.Must(device.FromTable(d, (*sales.Table).OpenBills)), "payments": fixture.Must(d.Payments()),
+		"notices": fixture.Must(d.Notices()), "rivals": len(fixture.Must(d.Rivals())), "account": fixture.Must(d.LastHeard()).Account,
+	}))))
+	var lines []protocol.SpendID
+	for _, p := range fixture.Must(a.Sales(f.Context(), nil, member.Search{Limit: 1000})).Payments {
+		if p.Listed {
+			require.Equal(f, "Member", p.Name)
+			lines = append(lines, p.Spend)
+		}
+	}
+	require.ElementsMatch(f, f.Lines, lines)
+
+	for name, want := range map[string]protocol.Code{"forgotten": device.AlreadyReceived, "paid": device.AlreadyReceived, "refused": protocol.Forked} {
+		_, err := f.show(a, name)
+		fixture.WantCode(f, err, want)
+	}
+	require.Equal(f, member.NotNew, fixture.Must(f.show(a, "counted")).Outcome)
+	require.True(f, fixture.Must(f.show(a, "untold")).Again)
+	refund, found, err := d.PaidAs(device.Name{Text: "a refund"})
+	require.True(f, found && err == nil && refund.Receipt != "")
+
+	require.NoError(f, d.Learn(d.Roster().FollowText([]byte(f.Loss))))
+	questions := fixture.Must(d.Unsettled())
+	require.Len(f, questions, len(fixture.Must(d.Receipts())), "after a loss")
+	for _, q := range questions {
+		command := fixture.Must(protocol.DecodeCommand(d.Roster().Ledger, fixture.Must(d.HandIn(q))))
+		require.Equal(f, q.Entry, command.HandIn.Entry)
+	}
+	require.NoDirExists(f, filepath.Join(f.dir, "shelf"))
+	require.NoDirExists(f, filepath.Join(f.dir, "history"))
+}
+
+func TestTheFrozenTillIsUpgradedWholeWhereverThatIsCutOff(t *testing.T) {
+	for writes := 0; ; writes++ {
+		f := copyFrozenTill(t)
+		a, home := f.open(writes)
+		if _, err := a.Device.Receipts(); err != nil {
+			require.ErrorIs(t, err, errFull)
+		}
+		if f.expectWhole(); home.writes >= 0 {
+			require.Greater(t, writes, 4)
+			return
+		}
+	}
+}
+
+func TestTheFrozenTillPaysThoughItHasNoRoomToBeUpgraded(t *testing.T) {
+	f := copyFrozenTill(t)
+	a, _ := f.open(0)
+	before := fixture.Must(a.Device.Status())
+	require.NotZero(t, before.Waiting)
+	draft := member.Draft{Bill: device.Bill{To: 2, Amount: 1, Ref: "rent", Single: true}}
+	fixture.Must(a.Pay(t.Context(), nil, device.Name{Text: "rent"}, draft))
+	_, err := f.show(a, "counted")
+	require.ErrorContains(t, err, "nothing is lost")
+
+	a, _ = f.open(math.MaxInt)
+	after := fixture.Must(a.Device.Status())
+	require.Equal(t, []any{before.Saved + 1, before.Waiting}, []any{after.Saved, after.Waiting})
+	require.NotZero(t, fixture.Must(a.Pay(t.Context(), nil, device.Name{Text: "rent"}, draft)).Repeated)
+}
+
+func TestTheFrozenTillIsUpgradedThoughOneOfItsListsIsDamaged(t *testing.T) {
+	for list, check := range map[string]func(*frozenTill, *device.Device) bool{
+		"history/statement-2": func(_ *frozenTill, d *device.Device) bool { return fixture.Must(d.Statement()).Lacks() },
+		"history/statement":   func(_ *frozenTill, d *device.Device) bool { return fixture.Must(d.Statement()).Top == 0 },
+		"shelf/bills": func(_ *frozenTill, d *device.Device) bool {
+			return slices.Contains(fixture.Must(d.Notices()), device.Notice{Kind: device.ListUnreadable})
+		},
+		"shelf/hand-ins-1": func(f *frozenTill, d *device.Device) bool {
+			require.NoError(f, d.Learn(d.Roster().FollowText([]byte(f.Loss))))
+			return strings.Contains(fixture.Must(d.Receipts())[0].Doubt().Error(), "it needs its payer's device to sync, since this one no longer has it")
+		},
+	} {
+		f := copyFrozenTill(t)
+		require.NoError(t, os.Truncate(filepath.Join(f.dir, list, "log"), 4100))
+		a, _ := f.open(math.MaxInt)
+		require.NotEmpty(t, fixture.Must(a.Device.Receipts()), list)
+		require.True(t, check(f, a.Device), list)
+	}
+}
+
+func TestTheFrozenTillKnowsWhatItHasCountedThoughItsHistoryWasDeleted(t *testing.T) {
+	f := copyFrozenTill(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(f.dir, "history")))
+	a, _ := f.open(math.MaxInt)
+	require.Equal(t, member.NotNew, fixture.Must(f.show(a, "counted")).Outcome)
+}

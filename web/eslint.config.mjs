@@ -1,0 +1,13 @@
+// `make lint` runs ESLint's recommended rules on all the JavaScript.
+
+import js from "@eslint/js";
+import globals from "globals";
+
+export default [
+  { ignores: ["built"] },
+  js.configs.recommended,
+  {
+    languageOptions: { globals: { ...globals.browser, ...globals.serviceworker, Go: "readonly" } },
+    rules: { "no-unused-vars": ["error", { argsIgnorePattern: "^_" }] },
+  },
+];

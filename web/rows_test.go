@@ -1,0 +1,83 @@
+package web_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+// bareSite serves an empty page, the common scripts, and a folder as /more/.
+func bareSite(t *testing.T, more string) string {
+	testbin.Path(t, "tallyline-node") // for Go's loader
+	routes := http.NewServeMux()
+	routes.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "<html>") })
+	routes.Handle("/common/", http.FileServer(http.Dir("static")))
+	routes.Handle("/wasm_exec.js", http.FileServer(http.Dir("built")))
+	routes.Handle("/more/", http.StripPrefix("/more", http.FileServer(http.Dir(more))))
+	site := httptest.NewServer(routes)
+	t.Cleanup(site.Close)
+	return site.URL
+}
+
+func TestLong_EachBrowsersRowsKeepTheContract(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	build := exec.Command("go", "build", "-o", filepath.Join(dir, "contract.wasm"), "./testdata/contract")
+	build.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for name, engine := range browsertest.Engines {
+		t.Run(name, func(t *testing.T) {
+			phone := browsertest.NewPhone(t, engine)
+			phone.Open(bareSite(t, dir))
+			require.Equal(t, "failures: <nil>", phone.Await("the contract", `async () => {
+				globalThis.host = await import("/common/database.js");
+				await import("/wasm_exec.js");
+				const go = new Go();
+				await go.run((await WebAssembly.instantiateStreaming(fetch("/more/contract.wasm"), go.importObject)).instance);
+				return globalThis.outcome ?? "it crashed";
+			}`))
+		})
+	}
+}
+
+func TestLong_PagesAreSecretAndLeaveNoPiecesAndShowDamage(t *testing.T) {
+	t.Parallel()
+	const secret = "Tom Reed paid for a wedding cake on a Tuesday"
+	phone := browsertest.NewPhone(t, browsertest.Engines["Chromium"])
+	phone.Open(bareSite(t, t.TempDir()))
+	require.Equal(t, "59972,119944,stored 3,moved 0,wrong key 0,no head 0", phone.Await("the pages", `async (secret) => {
+		const database = await (await import("/common/database.js")).openDatabase("test", 2), { result } = await import("/common/connection.js");
+		const raw = await result(indexedDB.open("test")), store = () => raw.transaction("pages", "readwrite").objectStore("pages");
+		const text = new TextEncoder().encode(secret), seen = [];
+		async function turn(use, key = 1) {
+			const pages = database.pages(new Uint8Array(32).fill(key));
+			await use(pages, await pages.lock());
+			pages.unlock();
+		}
+		// With its nonce and its tag, each of the long ones just fills its pieces.
+		await turn((pages) => pages.write(new Map([[0, text], [1, text], [2, new Uint8Array(59_972)], [3, new Uint8Array(119_944 + 28)]])));
+		await turn(async (pages) => {
+			seen.push((await pages.read(2)).length, (await pages.read(3)).length - 28);
+			await pages.write(new Map([[0, text], [2, text], [3, null]]));
+		});
+		seen.push("stored " + (await result(store().count())));
+		const first = await result(store().get(1));
+		await result(store().put(first, 2));
+		await turn(async (pages) => seen.push("moved " + (await pages.read(2)).length));
+		await turn((_, head) => seen.push("wrong key " + head.length), 2);
+		await result(store().delete(0));
+		await turn((_, head) => seen.push("no head " + head?.length));
+		return seen.join();
+	}`, secret))
+	require.Empty(t, phone.FilesWith([]byte(secret)))
+}

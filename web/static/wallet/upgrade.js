@@ -1,0 +1,13 @@
+// Says why the first start of a new release is slow. A busy till's upgrade takes minutes, and begins again if the wallet is closed.
+
+import { onUpgrade } from "../common/core.js";
+import { h } from "../common/dom.js";
+import { notice } from "../common/widgets.js";
+import { t } from "./language.js";
+import { onChange } from "./state.js";
+
+export function explainUpgrade() {
+  const advice = h("div.held-up", { role: "status" }, notice("info", t.problems.upgrading));
+  onUpgrade(() => advice.isConnected || document.body.append(advice));
+  onChange(() => advice.remove());
+}
