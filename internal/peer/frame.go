@@ -25,6 +25,9 @@ const (
 	frameSize = 5
 )
 
+// paceSlack is how far a paced message may fall behind and still catch up, as timers are coarse.
+const paceSlack = 5 * time.Millisecond
+
 var errFraming = errors.New("the peer does not keep to the wire format")
 
 // A nonce acknowledges bytes: it takes a place in a flow's window until the peer echoes it. It is random, so that the
@@ -145,7 +148,11 @@ func (w *writer) run() {
 
 func (w *writer) message(p *queuedMessage) bool {
 	w.frame(messageFrame, uint32(len(p.message)))
-	for rest := p.message; len(rest) > 0; {
+	for rest, due := p.message, time.Now(); len(rest) > 0; {
+		if p.pace > 0 { // Time that a slow line has lost is not made up for.
+			due = time.Now().Add(max(time.Until(due), -paceSlack) + quantum*time.Second/time.Duration(p.pace))
+			await(w, time.After(time.Until(due)), nil)
+		}
 		if w.reserved == 0 && !w.reserve(w.uplink.flowOf(w.Link, p.reply)) {
 			return false
 		}

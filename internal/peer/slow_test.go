@@ -110,3 +110,17 @@ func TestALinkOpensOverAPathOfSixSecondsEachWay(t *testing.T) {
 		t.Fatal("no link opened")
 	})
 }
+
+func TestAPacedReplyKeepsItsPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, _ := overALongCable(t, 10*time.Millisecond)
+		b.Serve("paced", func(ctx context.Context, _ ID, _ []byte) ([]byte, error) {
+			PaceReply(ctx, 100<<10)
+			return make([]byte, 1000<<10), nil
+		})
+		began := time.Now()
+		if _, err := a.Call(t.Context(), b.Self(), "paced", []byte{1}); err != nil || time.Since(began).Round(time.Second) != 10*time.Second {
+			t.Errorf("it took %v: %v", time.Since(began), err)
+		}
+	})
+}
