@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -16,28 +17,25 @@ const (
 	capSlot = capPeriod / 6
 )
 
-// recentSpends is what a device has spent lately. It is kept with no cap too, since one may be set at any time.
-type recentSpends struct {
-	undated protocol.Amount // see dateSpends
-	slots   [capPeriod/capSlot + 1]spendSlot
+// A spendSlot is what a device spent in one slot of time. A device's slots form a list, newest first, which loses
+// those that have run out when it next spends. They are kept with no cap too, since one may be set at any time.
+type spendSlot struct {
+	amount  protocol.Amount
+	until   protocol.Time // or undatedSlot
+	earlier uint32        // into state.recent, or 0
 }
 
-type spendSlot struct {
-	amount protocol.Amount
-	until  protocol.Time
-}
+// undatedSlot is the end of a slot that dateSpends has yet to date.
+const undatedSlot protocol.Time = math.MaxInt64
 
 // capLeft is the most escrow that a device's cap allows it now.
 func (s *state) capLeft(d *device) protocol.Amount {
 	if d.cap == protocol.MaxAmount {
 		return d.cap
 	}
-	r := s.recent.at(d.recent)
-	left := d.cap - r.undated
-	for _, slot := range r.slots {
-		if s.now < slot.until {
-			left -= slot.amount
-		}
+	left := d.cap
+	for row := d.recent; row != 0 && s.now < s.recent.at(row).until; row = s.recent.at(row).earlier {
+		left -= s.recent.at(row).amount
 	}
 	return max(0, left)
 }
@@ -47,26 +45,52 @@ func (l *Ledger) countAgainstCap(d *device, paid protocol.Amount) {
 		return
 	}
 	if d.recent == 0 {
-		d.recent = l.recent.add(recentSpends{})
+		d.recent = l.newSlot(spendSlot{})
 	}
-	r := l.recent.edit(d.recent)
-	if r.undated == 0 {
+	newest := l.recent.edit(d.recent)
+	if newest.until != undatedSlot {
+		if l.now < newest.until {
+			newest.earlier = l.newSlot(*newest)
+		}
+		newest.amount, newest.until = 0, undatedSlot
 		l.undatedSpends = append(l.undatedSpends, d.recent)
 	}
-	r.undated = min(r.undated+paid, protocol.MaxAmount)
+	newest.amount = min(newest.amount+paid, protocol.MaxAmount)
 }
 
 // dateSpends starts the 24 hours for which the spends confirmed since time last moved count against a cap. Their
 // own block's time can be stale, and by that the 24 hours might be over already.
 func (l *Ledger) dateSpends() {
 	for _, row := range l.undatedSpends {
-		r := l.recent.edit(row)
-		slot := &r.slots[uint64(l.now)/uint64(capSlot)%uint64(len(r.slots))]
-		if l.now >= slot.until {
-			slot.amount = 0
+		slot := l.recent.edit(row)
+		slot.until = l.now.Add(capPeriod)
+		if last := l.recent.at(slot.earlier); last.until/protocol.Time(capSlot) == slot.until/protocol.Time(capSlot) {
+			slot.amount = min(slot.amount+last.amount, protocol.MaxAmount)
+			l.freeSlotAfter(row)
 		}
-		slot.amount, slot.until = min(slot.amount+r.undated, protocol.MaxAmount), l.now.Add(capPeriod)
-		r.undated = 0
+		for next := slot.earlier; next != 0; next = l.recent.at(row).earlier {
+			if l.now < l.recent.at(next).until {
+				row = next
+			} else {
+				l.freeSlotAfter(row)
+			}
+		}
 	}
 	l.undatedSpends = l.undatedSpends[:0]
+}
+
+func (s *state) newSlot(slot spendSlot) uint32 {
+	row := s.freeSlot
+	if row == 0 {
+		return s.recent.add(slot)
+	}
+	s.freeSlot = s.recent.at(row).earlier
+	*s.recent.edit(row) = slot
+	return row
+}
+
+func (s *state) freeSlotAfter(row uint32) {
+	freed := s.recent.at(row).earlier
+	s.recent.edit(row).earlier = s.recent.at(freed).earlier
+	*s.recent.edit(freed), s.freeSlot = spendSlot{earlier: s.freeSlot}, freed
 }

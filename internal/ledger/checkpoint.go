@@ -55,7 +55,7 @@ func (s *state) walk(st *stream) {
 	codec.Signed(c, &s.height, &s.spends, &s.pace)
 	codec.Signed(c, &s.now, &s.sweepAt)
 	codec.Signed(c, &s.idleDebt)
-	codec.Signed(c, &s.epoch)
+	codec.Signed(c, &s.epoch, &s.freeSlot, &s.voidings.count, &s.voidings.lastOfAll)
 	codec.Signed(c, &s.limits, &s.lent, &s.levy.Monthly, &s.levy.charged)
 	codec.Signed(c, &s.levy.Share)
 	codec.Signed(c, &s.levy.round)
@@ -78,7 +78,7 @@ func (s *state) walk(st *stream) {
 	walkSparse(st, &s.devices, s.vacantDevices, s.hasDeviceRow, (*device).walk)
 	walkSparse(st, &s.deviceNames, s.vacantDevices, s.hasDeviceRow, walkText)
 	walkList(st, &s.undated, func(id *protocol.DeviceID, c *codec.Codec) { codec.Signed(c, id) })
-	walkTable(st, &s.recent, (*recentSpends).walk)
+	walkTable(st, &s.recent, (*spendSlot).walk)
 	walkTable(st, &s.waitingHeads, func(heads *[]waitingHead, _ *codec.Codec) {
 		walkList(st, heads, func(head *waitingHead, c *codec.Codec) { c.Fixed(head[:]) })
 	})
@@ -107,7 +107,7 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.invitedUntil, &a.openedAt)
 	codec.Signed(c, &a.opened)
 	codec.Signed(c, &a.newest, &a.main)
-	codec.Signed(c, &a.generation, &a.enrolments)
+	codec.Signed(c, &a.generation, &a.enrolments, &a.invitedAfter)
 	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.clerkInvited)
 }
 
@@ -119,33 +119,42 @@ func (m *metClaim) walk(c *codec.Codec) {
 	c.Fixed(m.sale[:])
 }
 
+// walk leaves out what most devices lack, since they are most of a checkpoint.
 func (d *device) walk(c *codec.Codec) {
+	hasPaid, capped := d.tip > 0, d.cap != protocol.MaxAmount
+	unusual := d.barredAt|d.waitingAt != 0 || d.honoured != 0 || d.owed != backing{} || d.earlier != deadlines{} || d.waitingRow != 0 || d.offence != 0 || d.turnEnds != 0
+	c.Flags(&hasPaid, &capped, &unusual, &d.lost, &d.receiveOnly, &d.resting)
 	c.Fixed(d.key[:])
-	c.Fixed(d.head[:])
-	c.Fixed(d.salt[:])
 	codec.Signed(c, &d.account)
 	codec.Signed(c, &d.older)
-	codec.Signed(c, &d.tip, &d.used, &d.request, &d.granted, &d.barredAt, &d.waitingAt)
-	codec.Signed(c, &d.escrow, &d.cap, &d.demand.Want, &d.demand.Need)
+	codec.Signed(c, &d.request, &d.granted)
+	codec.Signed(c, &d.escrow, &d.released, &d.demand.Want, &d.demand.Need)
 	codec.Signed(c, &d.demand.AsMain, &d.demand.AsOther)
-	codec.Signed(c, &d.since, &d.owed.until)
-	codec.Signed(c, &d.released, &d.honoured, &d.owed.amount)
-	codec.Signed(c, &d.earlier.expires, &d.earlier.claimable)
-	codec.Signed(c, &d.recent, &d.waitingRow, &d.epoch)
-	codec.Signed(c, &d.budget.used[ofSyncs], &d.budget.used[ofHandIns])
-	codec.Signed(c, &d.budget.at)
-	codec.Signed(c, &d.offence)
-	if c.Flags(&d.lost, &d.receiveOnly, &d.resting); d.lost {
-		codec.Signed(c, &d.turnEnds)
+	codec.Signed(c, &d.since, &d.budget.at)
+	codec.Signed(c, &d.recent, &d.epoch, &d.budget.used[ofSyncs], &d.budget.used[ofHandIns])
+	if hasPaid {
+		c.Fixed(d.head[:])
+		c.Fixed(d.salt[:])
+		codec.Signed(c, &d.tip, &d.used)
+	}
+	if capped {
+		codec.Signed(c, &d.cap)
+	} else if c.Reading() {
+		d.cap = protocol.MaxAmount
+	}
+	if unusual {
+		codec.Signed(c, &d.barredAt, &d.waitingAt)
+		codec.Signed(c, &d.honoured, &d.owed.amount)
+		codec.Signed(c, &d.owed.until, &d.earlier.expires, &d.earlier.claimable, &d.turnEnds)
+		codec.Signed(c, &d.waitingRow)
+		codec.Signed(c, &d.offence)
 	}
 }
 
-func (r *recentSpends) walk(c *codec.Codec) {
-	codec.Signed(c, &r.undated)
-	for i := range r.slots {
-		codec.Signed(c, &r.slots[i].amount)
-		codec.Signed(c, &r.slots[i].until)
-	}
+func (s *spendSlot) walk(c *codec.Codec) {
+	codec.Signed(c, &s.amount)
+	codec.Signed(c, &s.until)
+	codec.Signed(c, &s.earlier)
 }
 
 func (o *doneOrder) walk(c *codec.Codec) {
@@ -176,7 +185,10 @@ func (s *state) linksHold() bool {
 	for _, row := range s.undatedSpends {
 		ok = ok && row < s.recent.len
 	}
-	return ok
+	for _, slot := range s.recent.stored {
+		ok = ok && slot.earlier < s.recent.len
+	}
+	return ok && s.freeSlot < s.recent.len
 }
 
 func walkText(s *string, c *codec.Codec) { codec.Blob(c, s) }

@@ -18,8 +18,27 @@ import (
 func TestACheckpointKeepsEveryFieldOfEveryRow(t *testing.T) {
 	roundTrip(t, (*account).walk)
 	roundTrip(t, (*device).walk)
-	roundTrip(t, (*recentSpends).walk)
+	roundTrip(t, (*spendSlot).walk)
 	roundTrip(t, (*doneOrder).walk)
+}
+
+func TestACheckpointKeepsAFieldOfADeviceThatHasNoOther(t *testing.T) {
+	var alone func(row *device, field reflect.Value)
+	alone = func(row *device, field reflect.Value) {
+		if field.Kind() == reflect.Struct {
+			for i := range field.NumField() {
+				alone(row, field.Field(i))
+			}
+			return
+		}
+		*row = device{tip: 1} // A head, a salt and a meter come only with a tip.
+		fill(field, new(1))
+		var read device
+		require.NoError(t, codec.Decode(codec.Append(nil, row.walk), read.walk))
+		require.Equal(t, *row, read)
+	}
+	row := new(device)
+	alone(row, reflect.ValueOf(row).Elem())
 }
 
 // smallState has the reserve, and one account with a limit of 10 and one device.
@@ -46,9 +65,9 @@ func TestACheckpointKeepsTheLedgersTotals(t *testing.T) {
 		Withdrawn:  true, Decided: 5, Code: protocol.NoFunds, Account: 6,
 	}, 8}}
 	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9, levy{protocol.Levy{Monthly: 10, Share: 11}, 12, 13, true}, trade{18, 19, 20, protocol.Breakdown{Sales: 21, Refunds: 22, Dues: 23, PaidOut: 24, WrittenOff: 25, MadeGood: -26}}, 27, 28, inbox, 14, clerk}, protocol.Hash{5}, 6, 8
-	l.ceilings = ceilings{29, 30}
+	l.ceilings, l.voidings, l.freeSlot = ceilings{29, 30}, voidings{31, 32}, l.recent.add(spendSlot{})
 	r := fixture.Must(restoreState(l))
-	require.Equal(t, []any{l.totals, l.bylaws, l.epochIDs, l.outcome, l.limits, l.sweepAt, l.ceilings}, []any{r.totals, r.bylaws, r.epochIDs, r.outcome, r.limits, r.sweepAt, r.ceilings})
+	require.Equal(t, []any{l.totals, l.bylaws, l.epochIDs, l.outcome, l.limits, l.sweepAt, l.ceilings, l.voidings, l.freeSlot}, []any{r.totals, r.bylaws, r.epochIDs, r.outcome, r.limits, r.sweepAt, r.ceilings, r.voidings, r.freeSlot})
 }
 
 func TestACheckpointThatBreaksTheInvariantOrPointsNowhereIsRefused(t *testing.T) {

@@ -8,16 +8,21 @@ import "ferrowmere.coop/tallyline/protocol"
 // invite makes an account's recovery key an invitation.
 func (l *Ledger) invite(id protocol.AccountID, byStewards bool) {
 	a := l.editAccount(id)
-	a.invitedUntil, a.clerkInvited = l.now.Add(protocol.InvitationLife), !byStewards
+	a.invitedUntil, a.invitedAfter, a.clerkInvited = l.now.Add(protocol.InvitationLife), l.voidings.count, !byStewards
+}
+
+// voidings count the calls of voidInvitations, which so need not walk the accounts.
+type voidings struct{ count, lastOfAll uint32 }
+
+func (v voidings) void(a *account) bool {
+	return a.invitedAfter < v.lastOfAll || a.clerkInvited && a.invitedAfter < v.count
 }
 
 // voidInvitations makes the open invitations expire, or only the clerk's, when somebody who may have seen them leaves office.
 // The ledger cannot tell which steward has seen which, since a drafter need not sign.
 func (l *Ledger) voidInvitations(onlyClerks bool) {
-	for id := range l.accountsFrom(protocol.Reserve) {
-		if a := l.accounts.at(id); a.invitedUntil > l.now && (a.clerkInvited || !onlyClerks) {
-			l.editAccount(id).invitedUntil = l.now
-		}
+	if l.voidings.count++; !onlyClerks {
+		l.voidings.lastOfAll = l.voidings.count
 	}
 }
 
@@ -28,7 +33,11 @@ func (l *Ledger) mayAccept(a *protocol.Action, key protocol.PublicKey) bool {
 	if isRecovery, _ := l.keyOf(a.Account, key); isRecovery {
 		return key == a.Recovery && !l.accounts.at(a.Account).selfReset
 	}
-	return a.Account < l.accounts.len && l.accounts.at(a.Account).recovery == key && l.now < l.accounts.at(a.Account).invitedUntil
+	if a.Account >= l.accounts.len {
+		return false
+	}
+	invited := l.accounts.at(a.Account)
+	return invited.recovery == key && l.now < invited.invitedUntil && !l.voidings.void(invited)
 }
 
 // acceptInvitation gives an account the member's own recovery key, and one device. That device may be enrolled

@@ -21,6 +21,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -34,6 +35,7 @@ type Ledger struct {
 	madeGood   map[protocol.DeviceID]map[claim]metClaim // state.claims, for looking up
 	markIndex  map[cell]uint32                          // into state.marks
 	past       past
+	reading    sync.Locker // see ReadUnder
 	inboxIndex
 
 	block   *Applied           // the block being applied
@@ -45,8 +47,8 @@ func New(charter *protocol.Charter) *Ledger {
 	id := charter.ID()
 	s := state{id: id, outcome: id, bylaws: []protocol.Bylaws{charter.Bylaws}, epochIDs: []protocol.ShortHash{{}}}
 	s.addAccount(account{}, "Reserve")
-	s.addDevice(device{}, "")    // device 0 stands for none
-	s.recent.add(recentSpends{}) // and so do these rows
+	s.addDevice(device{}, "") // device 0 stands for none
+	s.recent.add(spendSlot{}) // and so do these rows
 	s.waitingHeads.add(nil)
 	s.beginRoll(id)
 	if s.Rules() >= 2 {

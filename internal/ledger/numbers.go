@@ -68,15 +68,11 @@ func (s *state) accountsFrom(first protocol.AccountID) iter.Seq[protocol.Account
 	return s.usedFrom(first, s.accounts.at, s.balance)
 }
 
-func (b *lookBack) accountsFrom(first protocol.AccountID) iter.Seq[protocol.AccountID] {
-	return b.usedFrom(first, b.account, b.balance)
-}
-
 func (s *state) usedFrom(first protocol.AccountID, row func(protocol.AccountID) *account, balance func(protocol.AccountID) protocol.Amount) iter.Seq[protocol.AccountID] {
 	return func(yield func(protocol.AccountID) bool) {
 		for id := first; id < s.accounts.len; id++ {
 			if s.vacantAccounts > 0 && s.accounts.isBlank(id) && s.balances.isBlank(id) {
-				id += pageSize - 1 - id%pageSize
+				id = min(s.accounts.pastBlank(id), s.balances.pastBlank(id)) - 1
 			} else if (s.vacantAccounts == 0 || *row(id) != account{} || balance(id) != 0) && !yield(id) {
 				return
 			}

@@ -48,18 +48,23 @@ func (p *past) begin(s *state) {
 // A ring keeps the latest of its items, which are numbered from 1. Its size is a power of two.
 type ring[T any] struct {
 	size, count uint64
-	items       table[uint32, T] // a slice would stop the node each time that it grew and was copied
+	chunks      []*[ringChunk]T // one slice would stop the node each time that it grew and was copied
 }
+
+const ringChunk = 64
 
 func (r *ring[T]) add(item T) {
-	if r.count++; r.count <= r.size {
-		r.items.add(item)
-	} else {
-		*r.item(r.count) = item
+	if r.count < r.size && r.count%ringChunk == 0 {
+		r.chunks = append(r.chunks, new([ringChunk]T))
 	}
+	r.count++
+	*r.item(r.count) = item
 }
 
-func (r *ring[T]) item(number uint64) *T { return r.items.at(uint32((number - 1) & (r.size - 1))) }
+func (r *ring[T]) item(number uint64) *T {
+	i := (number - 1) & (r.size - 1)
+	return &r.chunks[i/ringChunk][i%ringChunk]
+}
 
 // hasAllAfter reports whether every item with a higher number is still there.
 func (r *ring[T]) hasAllAfter(number uint64) bool { return r.count-number <= r.size }
@@ -160,9 +165,12 @@ func (l *Ledger) creditPayees(payer protocol.AccountID, moves []protocol.Move) (
 
 // A lookBack shows the ledger at an earlier height.
 type lookBack struct {
-	state // the present rows, with the past's totals and counts
-	past  *past
-	then  blockStart
+	state  // the present rows, with the past's totals and counts
+	ledger *Ledger
+	then   blockStart
+
+	steps int // see walk.go
+	err   error
 
 	busyAccounts map[protocol.AccountID]*account
 	busyBalances map[protocol.AccountID]*protocol.Amount
@@ -173,27 +181,32 @@ func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
 	if height > l.height {
 		return nil, protocol.Errorf(protocol.Unavailable, "this node has not reached height %d yet; try again", height)
 	}
-	p, behind := &l.past, l.height-height
-	b := &lookBack{l.state, p, p.now(&l.state), map[protocol.AccountID]*account{}, map[protocol.AccountID]*protocol.Amount{}, map[protocol.DeviceID]*device{}}
-	if 0 < behind && behind <= uint64(p.blocks.items.len) {
+	b := &lookBack{ledger: l, busyAccounts: map[protocol.AccountID]*account{}, busyBalances: map[protocol.AccountID]*protocol.Amount{}, busyDevices: map[protocol.DeviceID]*device{}}
+	return b, b.moveTo(height)
+}
+
+func (b *lookBack) moveTo(height uint64) error {
+	p, behind := &b.ledger.past, b.ledger.height-height
+	b.state, b.then = b.ledger.state, p.now(&b.ledger.state)
+	if 0 < behind && behind <= min(p.blocks.count, p.blocks.size) {
 		b.then = *p.blocks.item(p.blocks.count - behind + 1)
 	}
 	if b.then.height != height || !p.accounts.hasAllAfter(b.then.accounts) ||
 		!p.balances.hasAllAfter(b.then.balances) || !p.devices.hasAllAfter(b.then.devices) {
-		return nil, protocol.Errorf(protocol.StaleHeight, "height %d is too far back; ask again at a newer one", height)
+		return protocol.Errorf(protocol.StaleHeight, "height %d is too far back; ask again at a newer one", height)
 	}
 	b.totals, b.accounts.len, b.devices.len = b.then.totals, b.then.accountCount, b.then.deviceCount
-	return b, nil
+	return nil
 }
 
 func (b *lookBack) account(id protocol.AccountID) *account {
-	return b.past.accounts.at(&b.accounts, id, b.then.accounts, b.busyAccounts)
+	return b.ledger.past.accounts.at(&b.accounts, id, b.then.accounts, b.busyAccounts)
 }
 
 func (b *lookBack) balance(id protocol.AccountID) protocol.Amount {
-	return *b.past.balances.at(&b.balances, id, b.then.balances, b.busyBalances)
+	return *b.ledger.past.balances.at(&b.balances, id, b.then.balances, b.busyBalances)
 }
 
 func (b *lookBack) device(id protocol.DeviceID) *device {
-	return b.past.devices.at(&b.devices, id, b.then.devices, b.busyDevices)
+	return b.ledger.past.devices.at(&b.devices, id, b.then.devices, b.busyDevices)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// reportScan bounds the accounts that one page of a report looks at, since blocks wait for it.
+	// reportScan bounds the accounts that one page of a report looks at, so that other stewards get their turns.
 	reportScan = 25_000
 	// mostTrade is where a month's sum stops, so that no circle of payments can overflow it.
 	mostTrade = 1 << 53
@@ -87,7 +87,7 @@ func (l *Ledger) Report(q *protocol.Query) (*protocol.Report, error) {
 	case protocol.TradeReport:
 		return &protocol.Report{Months: b.tradeByMonth()}, nil
 	case protocol.Chosen:
-		return b.chosen(q.Accounts), nil
+		return b.chosen(q.Accounts)
 	}
 	measure, err := measureFor(q)
 	if err != nil {
@@ -119,18 +119,18 @@ func (l *Ledger) Report(q *protocol.Query) (*protocol.Report, error) {
 		}
 	}
 	r.Keep(size, order)
-	return r, nil
+	return r, b.err
 }
 
-func (b *lookBack) chosen(accounts []protocol.AccountID) *protocol.Report {
+func (b *lookBack) chosen(accounts []protocol.AccountID) (*protocol.Report, error) {
 	r := new(protocol.Report)
 	for _, id := range accounts {
-		if id != protocol.Reserve && id < b.accounts.len {
+		if b.step() && id != protocol.Reserve && id < b.accounts.len {
 			v := b.view(id, nil)
 			r.Rows, r.Count = append(r.Rows, rowOf(&v, 0)), r.Count+1
 		}
 	}
-	return r
+	return r, b.err
 }
 
 func rowOf(v *protocol.AccountView, amount protocol.Amount) protocol.ReportRow {

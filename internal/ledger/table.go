@@ -2,72 +2,93 @@ package ledger
 
 import "slices"
 
-// pageSize is small because after a checkpoint each sync of a crowd copies a page or two, while every block waits.
-const pageSize = 32
+const (
+	// pageSize is small because while a checkpoint is written, each sync of a crowd copies a page of several tables.
+	pageSize   = 8
+	shelfPages = 512
+	shelfSize  = shelfPages * pageSize
+)
 
-// A table is a growing array, kept in pages so that forking it is cheap: a
-// page is copied when one side first changes it.
+// A table is a growing array, kept in pages on shelves so that forking it is cheap: a
+// page and its shelf are copied when one side first changes them. Rows that were never changed take no memory.
 type table[I ~uint32, T any] struct {
-	pages []*[pageSize]T
-	owned []bool
-	blank *[pageSize]T // stands for every page that skipTo added, until that is changed
-	len   I
+	shelves []*shelf[T]
+	owned   []bool
+	blank   *shelf[T] // stands for every shelf that was never changed, and its one page for every such page
+	len     I
+}
+
+type shelf[T any] struct {
+	owned [shelfPages / 64]uint64 // a bit for each page, which counts only for the table that owns the shelf
+	pages [shelfPages]*[pageSize]T
 }
 
 // at returns a row that the caller must not change.
-func (t *table[I, T]) at(i I) *T { return &t.pages[i/pageSize][i%pageSize] }
+func (t *table[I, T]) at(i I) *T {
+	return &t.shelves[i/shelfSize].pages[i/pageSize%shelfPages][i%pageSize]
+}
 
 // edit returns a row to change. It makes stale what at returned before.
 func (t *table[I, T]) edit(i I) *T {
-	if p := i / pageSize; !t.owned[p] {
-		t.own(p)
+	n, p := i/shelfSize, i/pageSize%shelfPages
+	if !t.owned[n] {
+		t.shelves[n], t.owned[n] = &shelf[T]{pages: t.shelves[n].pages}, true
 	}
-	return t.at(i)
-}
-
-func (t *table[I, T]) own(p I) {
-	page := *t.pages[p]
-	t.pages[p], t.owned[p] = &page, true
+	s := t.shelves[n]
+	if bit := uint64(1) << (p % 64); s.owned[p/64]&bit == 0 {
+		s.pages[p] = new(*s.pages[p])
+		s.owned[p/64] |= bit
+	}
+	return &s.pages[p][i%pageSize]
 }
 
 func (t *table[I, T]) add(row T) I {
-	if t.len%pageSize == 0 {
-		t.pages, t.owned = append(t.pages, new([pageSize]T)), append(t.owned, true)
-	}
-	*t.edit(t.len) = row
-	t.len++
+	t.skipTo(t.len + 1)
+	*t.edit(t.len - 1) = row
 	return t.len - 1
 }
 
 // skipTo adds zero rows until there are n, and returns how many it added.
 func (t *table[I, T]) skipTo(n I) I {
-	if n <= t.len {
-		return 0
-	}
 	if t.blank == nil {
-		t.blank = new([pageSize]T)
+		t.blank = &shelf[T]{pages: [shelfPages]*[pageSize]T(slices.Repeat([]*[pageSize]T{{}}, shelfPages))}
 	}
-	more, added := int((n-1)/pageSize)+1-len(t.pages), n-t.len
-	t.pages, t.owned = append(t.pages, slices.Repeat([]*[pageSize]T{t.blank}, more)...), append(t.owned, make([]bool, more)...)
-	t.len = n
+	for uint64(len(t.shelves))*shelfSize < uint64(n) {
+		t.shelves, t.owned = append(t.shelves, t.blank), append(t.owned, false)
+	}
+	added := max(n, t.len) - t.len
+	t.len += added
 	return added
 }
 
 // isBlank reports whether a row's whole page is known to be zero. Another node may have a page of zeros there instead.
-func (t *table[I, T]) isBlank(i I) bool { return t.pages[i/pageSize] == t.blank }
+func (t *table[I, T]) isBlank(i I) bool {
+	return t.shelves[i/shelfSize].pages[i/pageSize%shelfPages] == t.blank.pages[0]
+}
+
+// pastBlank returns the end of the blank shelf or page that a row is in, or else the row itself.
+func (t *table[I, T]) pastBlank(i I) I {
+	switch {
+	case !t.isBlank(i):
+		return i
+	case t.shelves[i/shelfSize] == t.blank:
+		return i - i%shelfSize + shelfSize
+	}
+	return i - i%pageSize + pageSize
+}
 
 // stored yields the rows, but for those of blank pages.
 func (t *table[I, T]) stored(yield func(I, *T) bool) {
-	for p, page := range t.pages {
-		for i := I(p) * pageSize; page != t.blank && i < min(I(p+1)*pageSize, t.len); i++ {
-			if !yield(i, &page[i%pageSize]) {
-				return
-			}
+	for i := I(0); i < t.len; i++ {
+		if next := t.pastBlank(i); next > i {
+			i = next - 1
+		} else if !yield(i, t.at(i)) {
+			return
 		}
 	}
 }
 
 func (t *table[I, T]) fork() table[I, T] {
 	clear(t.owned)
-	return table[I, T]{slices.Clone(t.pages), make([]bool, len(t.owned)), t.blank, t.len}
+	return table[I, T]{slices.Clone(t.shelves), make([]bool, len(t.owned)), t.blank, t.len}
 }

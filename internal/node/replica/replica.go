@@ -61,6 +61,7 @@ func (r *Replica) Load(ctx context.Context, from store.Source) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	loaded.ReadUnder(r.mu.RLocker())
 	r.ledger, r.loaded = loaded, true
 	return nil
 }
@@ -192,7 +193,7 @@ func (r *Replica) Fork() (*ledger.Ledger, *ledger.Applied) {
 	return r.ledger.Clone(), r.last
 }
 
-// Look shows the ledger to read, which must neither change nor keep it.
+// Look shows the ledger to read, which must neither change nor keep it. Blocks wait meanwhile, except during a query that walks many accounts.
 func (r *Replica) Look(read func(*ledger.Ledger)) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
