@@ -41,7 +41,7 @@ const (
 )
 
 // An Appointment is a device's plan to come back for its receipts. Give it to Await, and then to the
-// next Reconnect. Any client will do for either, though one with the same Transport saves a connection.
+// next Plan. Any client will do for either, though one with the same Transport saves a connection.
 type Appointment struct {
 	due     time.Time // when to come back, or in a rush to get new proof of it
 	soonest time.Time // the earliest to come back, whatever the node says
@@ -67,11 +67,11 @@ type Appointment struct {
 }
 
 // appoint plans the next visit. The wait is random, so that a crowd does not return as one.
-func (v *visit) appoint() (*Appointment, time.Duration) {
+func (c *Client) appoint(v *exchange) (*Appointment, time.Duration) {
 	if v.Waiting == 0 {
 		return nil, 0
 	}
-	c, last, now := v.client, v.options.Keeps, time.Now()
+	last, now := v.plan.Keeps, time.Now()
 	till, _ := v.device.Till() // without it, the device only comes back sooner
 	a := &Appointment{
 		rush: v.rush, joined: now.Add(-v.deferred), crowded: v.crowded, id: v.device.Identity(),
@@ -128,7 +128,7 @@ func (c *Client) resume(a *Appointment) {
 	}
 }
 
-// Await returns when it is time to keep an appointment. That is after Reconnected.ComeBack, except in a rush. Then it is as soon as
+// Await returns when it is time to keep an appointment. That is after Exchanged.ComeBack, except in a rush. Then it is as soon as
 // the rush has ended and the node has room, or there is other news for the device. Await does not use the device, and fails only if ctx ends.
 func (c *Client) Await(ctx context.Context, a *Appointment) error {
 	if !a.rush {

@@ -81,16 +81,16 @@ func (o *outage) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advic
 
 func (o *outage) client() *Client { return New(o.Founding, o, Options{Random: o.random}) }
 
-func (o *outage) visit(keeps *Appointment) Reconnected {
+func (o *outage) visit(keeps *Appointment) Exchanged {
 	o.t.Helper()
 	if keeps != nil {
 		require.NoError(o.t, o.client().Await(o.t.Context(), keeps))
 	}
-	return fixture.Must(o.client().Reconnect(o.soon(), o.shop.Device, ReconnectOptions{Keeps: keeps, MaxNews: 5}))
+	return fixture.Must(o.client().Exchange(o.soon(), o.shop.Device, Plan{Keeps: keeps, Lines: 5}))
 }
 
 // settle keeps appointments until there are none. It returns the last visit, and how many came after the first.
-func (o *outage) settle() (last Reconnected, returns int) {
+func (o *outage) settle() (last Exchanged, returns int) {
 	for last = o.visit(nil); last.Appointment != nil; returns++ {
 		last = o.visit(last.Appointment)
 	}
@@ -106,7 +106,7 @@ func TestAPayeeComesBackOnceWhenItsNodeSaysThatTheRushIsOver(t *testing.T) {
 		require.LessOrEqual(t, o.reads, 1+9, "one proof of the rush every minute or more")
 		o.payer.sync()
 		o.gone.sync()
-		r := fixture.Must(o.client().Reconnect(n.soon(), o.shop.Device, ReconnectOptions{Keeps: first.Appointment, MaxNews: 5}))
+		r := fixture.Must(o.client().Exchange(n.soon(), o.shop.Device, Plan{Keeps: first.Appointment, Lines: 5}))
 		require.Equal(t, 1, o.syncs, "a return only reads")
 		require.Equal(t, []any{true, 2, 2, protocol.Amount(10)}, []any{r.Refilled, len(r.Settled.Paid), len(r.News), r.Account.Balance})
 		require.Nil(t, r.Appointment)
@@ -218,31 +218,31 @@ func TestOldProofOfARushDoesNotKeepAPayeeWaiting(t *testing.T) {
 
 func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 	for name, c := range map[string]struct {
-		happen func(*outage) (check func(*testing.T, Reconnected))
+		happen func(*outage) (check func(*testing.T, Exchanged))
 		syncs  int
 	}{
-		"one of its few payers comes": {func(o *outage) func(*testing.T, Reconnected) {
+		"one of its few payers comes": {func(o *outage) func(*testing.T, Exchanged) {
 			o.payer.sync()
-			return func(t *testing.T, r Reconnected) { require.Len(t, r.Settled.Paid, 1) }
+			return func(t *testing.T, r Exchanged) { require.Len(t, r.Settled.Paid, 1) }
 		}, 1},
-		"its account earns much": {func(o *outage) func(*testing.T, Reconnected) {
+		"its account earns much": {func(o *outage) func(*testing.T, Exchanged) {
 			rich := o.newMember(1000)
 			rich.pay(o.shop, 500)
 			rich.sync()
-			return func(t *testing.T, r Reconnected) { require.EqualValues(t, 1500, r.Synced.Remaining) }
+			return func(t *testing.T, r Exchanged) { require.EqualValues(t, 1500, r.Synced.Remaining) }
 		}, 2},
-		"its account is paused": {func(o *outage) func(*testing.T, Reconnected) {
+		"its account is paused": {func(o *outage) func(*testing.T, Exchanged) {
 			o.shop.rank(protocol.Pause, 0)
-			return func(t *testing.T, r Reconnected) { require.Equal(t, protocol.Paused, r.Synced.Refusal) }
+			return func(t *testing.T, r Exchanged) { require.Equal(t, protocol.Paused, r.Synced.Refusal) }
 		}, 2},
-		"a cheat is barred": {func(o *outage) func(*testing.T, Reconnected) {
+		"a cheat is barred": {func(o *outage) func(*testing.T, Exchanged) {
 			cheat := o.newMember(100)
 			twin, third := cheat.backup(), cheat.backup()
 			for i, m := range []member{cheat, twin} {
 				m.pay(m, protocol.Amount(1+i))
 				_, _ = o.network.client().Sync(o.soon(), m.Device, 0)
 			}
-			return func(t *testing.T, _ Reconnected) {
+			return func(t *testing.T, _ Exchanged) {
 				fixture.WantCode(t, errOf(o.shop.Receive(third.pay(o.shop, 50))), device.PayerBarred)
 			}
 		}, 1},
@@ -278,7 +278,7 @@ func TestAReturnThatLosesSignalGivesNoAccountFromBeforeItsRefill(t *testing.T) {
 		first := o.visit(nil)
 		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
 		o.beforeSync = func() { o.slow = true }
-		r, err := o.client().Reconnect(n.soon(), o.shop.Device, ReconnectOptions{Keeps: first.Appointment})
+		r, err := o.client().Exchange(n.soon(), o.shop.Device, Plan{Keeps: first.Appointment})
 		fixture.WantCode(t, err, protocol.Unavailable)
 		require.Equal(t, []any{true, 2, protocol.Amount(10)}, []any{r.Account == nil, len(r.Settled.Paid), *r.Synced.Balance})
 	})

@@ -32,7 +32,7 @@ func TestFourNodesThatDenyADeviceOnlyMakeItAndItsPayeeWait(t *testing.T) {
 		_, err := denying.client().Sync(n.soon(), payer.Device, 0)
 		fixture.WantCode(t, err, protocol.Unavailable)
 		require.NotContains(t, err.Error(), protocol.UnknownDevice.Err().Error())
-		settled, err := denying.client().Settle(n.soon(), shop.Device, true)
+		settled, err := denying.client().Exchange(n.soon(), shop.Device, Plan{Why: Urgent, ReceiptsOnly: true})
 		fixture.WantCode(t, err, protocol.Unavailable)
 		require.Empty(t, settled.Refused)
 
@@ -163,7 +163,7 @@ func TestATillSettlesThoughTheQuickNodesShowAHeightThatIsTooFarBack(t *testing.T
 		n.Heartbeat()
 		n.set(manner{delay: 6 * time.Second}, all...)
 		n.set(manner{status: &old}, 0, 1, 2)
-		settled, err := New(n.Founding, forgetful{n, old.Outcome.Height}, Options{Random: n.random}).Settle(n.soon(), shop.Device, true)
+		settled, err := New(n.Founding, forgetful{n, old.Outcome.Height}, Options{Random: n.random}).Exchange(n.soon(), shop.Device, Plan{Why: Urgent, ReceiptsOnly: true})
 		require.NoError(t, err)
 		require.Len(t, settled.Paid, 1)
 	})
@@ -272,7 +272,7 @@ func TestNodesThatHaveMissedAHandoverCannotHaveARealReceiptRefused(t *testing.T)
 		if len(fixture.Must(shop.Unsettled())) == 0 {
 			t.Errorf("the till has given up a real receipt: %v", fixture.Must(shop.Notices()))
 		}
-		require.Len(t, fixture.Must(n.client().Settle(n.soon(), shop.Device, true)).Paid, 1)
+		require.Len(t, fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Why: Urgent, ReceiptsOnly: true})).Paid, 1)
 	})
 }
 
@@ -365,9 +365,9 @@ func TestAReportThatIsRefusedCostsNoRealReceipt(t *testing.T) {
 					}
 					return Reply{}, code.Err()
 				}}
-				_, err := retired.client().Settle(behind.soon(), shop.Device, true)
+				_, err := retired.client().Exchange(behind.soon(), shop.Device, Plan{Why: Urgent, ReceiptsOnly: true})
 				fixture.WantCode(t, err, protocol.Unavailable)
-				require.Len(t, fixture.Must(n.client().Settle(n.soon(), shop.Device, true)).Paid, 1)
+				require.Len(t, fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Why: Urgent, ReceiptsOnly: true})).Paid, 1)
 			})
 		})
 	}

@@ -80,7 +80,7 @@ func TestASyncThatCutsAGrantAndThenFailsTellsWhatTheDeviceHas(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		phone := n.newMember(1000)
 		phone.rank(protocol.CapDevice, 300)
-		r, err := n.client().Reconnect(n.soon(), phone.Device, ReconnectOptions{Refilled: func(Synced) { n.set(refusing(protocol.UnknownDevice), all...) }})
+		r, err := n.client().Exchange(n.soon(), phone.Device, Plan{Refilled: func(Synced) { n.set(refusing(protocol.UnknownDevice), all...) }})
 		require.Error(t, err)
 		require.True(t, r.Refilled)
 		require.EqualValues(t, 300, r.Synced.Remaining)

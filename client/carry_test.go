@@ -28,7 +28,7 @@ func countHandIns(t *testing.T, nodes clienttest.Nodes, till *device.Device) int
 			sent.Add(1)
 		}
 	}
-	fixture.Must(New(till.Roster(), nodes, Options{}).Settle(t.Context(), till, true))
+	fixture.Must(New(till.Roster(), nodes, Options{}).Exchange(t.Context(), till, Plan{Why: Urgent, ReceiptsOnly: true}))
 	return int(sent.Load())
 }
 
@@ -114,7 +114,7 @@ func TestASyncSaysThatItMakesProgressAfterEachBatch(t *testing.T) {
 		ctx, giveUp := Patiently(t.Context(), step*3/2)
 		defer giveUp()
 		c := New(n.Founding, n, Options{Patience: time.Minute})
-		require.Len(t, fixture.Must(c.Reconnect(ctx, shop.Device, ReconnectOptions{HandIn: true})).Settled.Paid, payers)
+		require.Len(t, fixture.Must(c.Exchange(ctx, shop.Device, Plan{Why: Urgent})).Settled.Paid, payers)
 	})
 }
 
@@ -145,7 +145,7 @@ func TestASyncMakesProgressWhileItsHandInsAreTurnedAway(t *testing.T) {
 		n.set(manner{delay: time.Second / 2}, all...)
 		ctx, giveUp := Patiently(t.Context(), 5*time.Second)
 		defer giveUp()
-		_, err := New(n.Founding, nodes, Options{}).Settle(ctx, shop.Device, true)
+		_, err := New(n.Founding, nodes, Options{}).Exchange(ctx, shop.Device, Plan{Why: Urgent, ReceiptsOnly: true})
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, refused.Load(), int64(12))
 		require.Equal(t, protocol.Forked, n.Account(cheat.account()).Devices[0].Barred)

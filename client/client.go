@@ -168,12 +168,6 @@ func (c *Client) Submit(ctx context.Context, command []byte) (*protocol.Confirma
 
 var errOldVerdict = protocol.Errorf(protocol.Unavailable, "the node answered with the verdict on an earlier copy")
 
-// submitAnew is Submit for a hand-in or an accusation. Those are the same bytes each time, and a liar
-// could answer with an old verdict for ever, so only one from after all that the client has seen will do.
-func (c *Client) submitAnew(ctx context.Context, command []byte, several bool) (*protocol.Confirmation, error) {
-	return c.submit(ctx, command, several, new(c.Newest()))
-}
-
 // submit is Submit. If several is set, it goes on until f+1 nodes have each confirmed the command, so
 // that an honest one has seen it. If after is set, it passes over confirmations that are no later.
 func (c *Client) submit(ctx context.Context, command []byte, several bool, after *protocol.Outcome) (*protocol.Confirmation, error) {

@@ -42,8 +42,8 @@ func (n *network) addCounter(account protocol.AccountID, replaces ...protocol.De
 }
 
 // visit is `tallyline sync`.
-func (c counter) visit() Reconnected {
-	return fixture.Must(accounts.Account{Device: c.Device}.Sync(c.n.soon(), c.n.client(), ReconnectOptions{MaxNews: 100, Till: true}))
+func (c counter) visit() Exchanged {
+	return fixture.Must(accounts.Account{Device: c.Device}.Sync(c.n.soon(), c.n.client(), Plan{Lines: 100, Till: true}))
 }
 
 var withTill = accounts.WithTill

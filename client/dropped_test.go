@@ -208,7 +208,7 @@ func TestATillThatIsAddedAgainUnderAnotherNumberHandsInItsReceipts(t *testing.T)
 	w.live.Order(protocol.Action{Kind: protocol.AddDevice, Account: payer.number(), Key: fixture.Public("it takes the device's number")})
 	till.addAgain()
 	fixture.WantCode(t, till.refresh(), device.Stranded)
-	_, _ = New(till.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Settle(t.Context(), till.Device, true)
+	_, _ = New(till.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Exchange(t.Context(), till.Device, Plan{Why: Urgent, ReceiptsOnly: true})
 	if till.balance() != 7_00 {
 		t.Error("the sale is not paid")
 	}

@@ -56,16 +56,18 @@ func busyShop(n *network, f *fuse) member {
 var workflows = map[string]func(context.Context, *Client, *device.Device) error{
 	"reconnect": func(ctx context.Context, c *Client, d *device.Device) error {
 		refilled := false
-		r, err := c.Reconnect(ctx, d, ReconnectOptions{HandIn: true, MaxNews: 5, Refilled: func(Synced) { refilled = true }})
+		r, err := c.Exchange(ctx, d, Plan{Why: Urgent, Lines: 5, Refilled: func(Synced) { refilled = true }})
 		if refilled && err != errDisk && r.Synced.Device == 0 {
 			return errors.New("it has dropped what it had learnt")
 		}
 		return err
 	},
-	"settle": func(ctx context.Context, c *Client, d *device.Device) error { return errOf(c.Settle(ctx, d, true)) },
+	"settle": func(ctx context.Context, c *Client, d *device.Device) error {
+		return errOf(c.Exchange(ctx, d, Plan{Why: Urgent, ReceiptsOnly: true}))
+	},
 	"fetch": func(ctx context.Context, c *Client, d *device.Device) error {
 		_, err := c.Fetch(ctx, d, 5000)
-		return cmp.Or(err, errOf(c.Settle(ctx, d, false)))
+		return cmp.Or(err, errOf(c.Exchange(ctx, d, Plan{ReceiptsOnly: true})))
 	},
 	"retire": func(ctx context.Context, c *Client, d *device.Device) error { return c.Retire(ctx, d) },
 }

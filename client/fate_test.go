@@ -149,7 +149,7 @@ func TestARestoredCopyLearnsWhichOfItsPaymentsItsOriginalHandedOver(t *testing.T
 	}
 	payer.sync()
 	restored.pay(shop, 3)
-	_, err := n.client().Reconnect(n.soon(), restored.Device, ReconnectOptions{})
+	_, err := n.client().Exchange(n.soon(), restored.Device, Plan{})
 	fixture.WantCode(t, err, device.RestoredCopy)
 	list := fixture.Must(restored.backup().Payments())
 	if list[0].Progress != device.Confirmed || list[1].Progress != device.Refused || list[1].Why != device.RestoredCopy {
@@ -270,7 +270,7 @@ func TestAfterARecoveryASpendHasTheFateThatTheNewHistoryGivesIt(t *testing.T) {
 		payer.pay(shop, 500)
 		payer.sync()
 		kept.HandOver()
-		fixture.Must(kept.client().Reconnect(kept.soon(), payer.Device, ReconnectOptions{}))
+		fixture.Must(kept.client().Exchange(kept.soon(), payer.Device, Plan{}))
 		if p := fixture.Must(payer.Payments())[0]; p.Progress != want {
 			t.Errorf("it is listed as %s, and was %s", p.Progress, want)
 		}

@@ -13,6 +13,7 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -201,7 +202,22 @@ func (m member) pay(to member, amount protocol.Amount) string {
 }
 
 func (m member) settle(now bool) Settled {
-	return fixture.Must(m.n.client().Settle(m.n.soon(), m.Device, now))
+	return fixture.Must(m.n.client().Exchange(m.n.soon(), m.Device, Plan{Why: map[bool]Reason{true: Urgent}[now], ReceiptsOnly: true})).Settled
+}
+
+// namesIn returns the names that the device has kept of the accounts in some lines.
+func (m member) namesIn(lines []protocol.Line) protocol.Names {
+	return fixture.Must(device.FromTable(m.Device, func(t *sales.Table) protocol.Names {
+		names := protocol.Names{}
+		for _, l := range lines {
+			for _, account := range []protocol.AccountID{l.From, l.To} {
+				if name := t.NameOf(account); name != "" {
+					names[account] = name
+				}
+			}
+		}
+		return names
+	}))
 }
 
 func (m member) expectBalance(want protocol.Amount) {

@@ -41,7 +41,7 @@ func (s *stall) sell(count int) {
 }
 
 func (s *stall) refresh(news int) error {
-	return errOf(s.n.client().Refresh(s.n.soon(), s.Device, ReconnectOptions{MaxNews: news, Read: true}))
+	return errOf(s.n.client().Exchange(s.n.soon(), s.Device, Plan{Lines: news, Why: ForNews, Card: true}))
 }
 
 func (s *stall) catchUp() {
@@ -85,7 +85,7 @@ func TestAHistoryEndsUpWithEachLineOnceDespiteTabsFailedWritesAndLostTables(t *t
 func TestASyncDoesNotFailForWantOfTheNameCard(t *testing.T) {
 	n := newNetwork(t)
 	s := newStall(n)
-	fixture.Must(New(n.Founding, refusesNames{n}, Options{}).Refresh(n.soon(), s.Device, ReconnectOptions{}))
+	fixture.Must(New(n.Founding, refusesNames{n}, Options{}).Exchange(n.soon(), s.Device, Plan{Lines: NewestLines, Card: true}))
 	require.True(t, fixture.Must(s.NeedsName()))
 }
 
@@ -104,7 +104,7 @@ func TestNewsThatArrivesAfterTheStatementWasLostLeavesAGap(t *testing.T) {
 	s.catchUp()
 	s.sell(2)
 	lose := func(Synced) { s.memory.Rows = nil }
-	fixture.Must(s.n.client().Refresh(s.n.soon(), s.Device, ReconnectOptions{MaxNews: NewestLines, Refilled: lose}))
+	fixture.Must(s.n.client().Exchange(s.n.soon(), s.Device, Plan{Lines: NewestLines, Refilled: lose, Card: true}))
 	s.catchUp()
 	require.Len(t, s.lines(), 5)
 }

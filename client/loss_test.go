@@ -70,7 +70,7 @@ func (d keptDevice) refresh() error {
 			_, _ = w.backup.Submit(command)
 		}
 	}}
-	_, err := New(d.Roster(), nodes, Options{}).Refresh(ctx, d.Device, ReconnectOptions{MaxNews: 100, HandIn: true})
+	_, err := New(d.Roster(), nodes, Options{}).Exchange(ctx, d.Device, Plan{Lines: 100, Why: Urgent, Card: true})
 	return err
 }
 

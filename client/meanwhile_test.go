@@ -29,7 +29,7 @@ func TestADeviceNotesTheHeightAtWhichItsPaymentsWereLookedUp(t *testing.T) {
 	payer := w.open(100_00)
 	payer.unsure()
 	w.live.Heartbeat()
-	fixture.Must(New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Settle(t.Context(), payer.Device, true))
+	fixture.Must(New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Exchange(t.Context(), payer.Device, Plan{Why: Urgent, ReceiptsOnly: true}))
 	require.Equal(t, w.live.Height(), fixture.Must(payer.Height(payer.Roster())))
 }
 
@@ -55,7 +55,7 @@ func (d keptDevice) settleAcrossALoss(witness keptDevice) {
 			}
 		})
 	}}, Options{Patience: time.Hour})
-	_, err := c.Settle(w.t.Context(), d.Device, true)
+	_, err := c.Exchange(w.t.Context(), d.Device, Plan{Why: Urgent, ReceiptsOnly: true})
 	w.live = w.backup
 	if err != nil {
 		fixture.WantCode(w.t, err, protocol.Unavailable)

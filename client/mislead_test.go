@@ -30,7 +30,7 @@ func TestOneNodesRefusalMakesNoVerdictOfATimeout(t *testing.T) {
 
 		n.set(dead, 1, 2, 3, 4, 5, 6)
 		n.set(refusing(protocol.NotCleared), 0)
-		fixture.WantCode(t, errOf(n.client().Settle(n.soon(), stall.Device, true)), protocol.Unavailable)
+		fixture.WantCode(t, errOf(n.client().Exchange(n.soon(), stall.Device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})), protocol.Unavailable)
 		fixture.WantCode(t, errOf(n.client().Sync(n.soon(), stall.Device, 0)), protocol.Unavailable)
 
 		n.set(manner{}, 0, 1, 2, 3, 4, 5, 6)

@@ -46,7 +46,7 @@ func TestALiarCannotKeepAReceiptUnpaidWithAnOldVerdict(t *testing.T) {
 	n.set(manner{idle: true}, 0)
 	p := &replayer{network: n, node: n.Founding.Committee().Nodes[0], said: map[string]client.Reply{}}
 	kept := client.New(n.Founding, p, client.Options{Random: n.random, Patience: n.patience(), First: p.node})
-	settled := fixture.Must(kept.Settle(n.soon(), shop.Device, true))
+	settled := fixture.Must(kept.Exchange(n.soon(), shop.Device, client.Plan{Why: client.Urgent, ReceiptsOnly: true}))
 	require.NotEmpty(t, p.said, "the liar was never asked")
 	require.Len(t, settled.Paid, 1)
 	shop.expectBalance(7_00)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -24,56 +23,68 @@ const (
 )
 
 // pursue needs each payer's receipts in sequence, because handing in one can fill the gap before the next.
-func (s *settling) pursue(ctx context.Context, receipts []*receipt) error {
+func (x *exchange) pursue(receipts []*receipt) error {
 	for page := range slices.Chunk(receipts, protocol.MaxPage) {
-		if err := s.pursuePage(ctx, page); err != nil {
+		if err := x.pursuePage(page); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
+func (x *exchange) pursuePage(due []*receipt) error {
 	// The loop ends, because a receipt is handed in by itself at most twice.
 	for first := true; ; first = false {
-		open, err := s.review(ctx, due)
+		open, err := x.review(due)
 		if err != nil {
 			return err
 		}
 		if due = slices.DeleteFunc(open, func(m *receipt) bool { return !m.Due() }); len(due) == 0 {
 			return nil
 		}
-		if err := s.handIn(ctx, due, first); err != nil {
+		if err := x.handIn(due, first); err != nil {
 			return err
 		}
 	}
 }
 
+// view reads from the device's own account. The answer is no older than what the device has seen confirmed.
+func (x *exchange) view(q protocol.Query) (*protocol.View, error) {
+	seen, err := x.device.Height(x.device.Roster())
+	if err != nil {
+		return nil, err
+	}
+	q.Account = x.device.Identity().Account
+	a, err := x.ask(Request{Kind: Query, Query: q, least: seen})
+	switch {
+	case err != nil:
+		return nil, err
+	case len(a.View.Spends) != len(q.Spends), q.Kind == protocol.QueryAccount && a.View.Account == nil:
+		return nil, errMisfit
+	}
+	return a.View, x.device.Saw(protocol.Stamp{Epoch: x.epoch, Height: a.Height})
+}
+
 // lookUp asks about spends, each named by its entry, and returns a view of each.
-func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.SpendView, error) {
-	id := s.device.Identity()
-	q.Kind, q.Account = protocol.QuerySpends, id.Account
-	reader := s.client.ReaderOf(s.device)
-	reader.noted = true
-	view, err := reader.readOn(ctx, &q)
+func (x *exchange) lookUp(q protocol.Query) ([]protocol.SpendView, error) {
+	q.Kind = protocol.QuerySpends
+	view, err := x.view(q)
 	if err != nil {
 		return nil, err
 	}
-	if len(view.Spends) != len(q.Spends) {
-		return nil, protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
-	}
-	roster, err := s.rosterOfAnswer()
-	if err != nil {
-		return nil, err
-	}
-	return view.Spends, s.device.Saw(roster, q.Height)
+	return view.Spends, nil
+}
+
+func (x *exchange) confirm(kind RequestKind, command []byte) (*protocol.Confirmation, error) {
+	a, err := x.ask(Request{Kind: kind, Command: command})
+	return a.Confirmation, err
 }
 
 // review asks about receipts, records those that are decided, and returns the rest.
-func (s *settling) review(ctx context.Context, receipts []*receipt) (open []*receipt, err error) {
+func (x *exchange) review(receipts []*receipt) (open []*receipt, err error) {
 	unpaid := receipts
 	if len(receipts) > protocol.MaxShown { // Most are paid, and nodes say so with no signature to check.
-		views, err := s.lookUp(ctx, naming(receipts))
+		views, err := x.lookUp(naming(receipts))
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +96,7 @@ func (s *settling) review(ctx context.Context, receipts []*receipt) (open []*rec
 		}
 	}
 	for some := range slices.Chunk(unpaid, protocol.MaxShown) {
-		views, err := s.show(ctx, some)
+		views, err := x.show(some)
 		if err != nil {
 			return nil, err
 		}
@@ -93,7 +104,12 @@ func (s *settling) review(ctx context.Context, receipts []*receipt) (open []*rec
 			m.ReadView(&views[i])
 		}
 	}
-	return s.judge(sales.Answers{Stamp: protocol.Stamp{Epoch: s.epoch, Height: s.client.Newest().Height}, At: s.client.Newest().Time, Questions: receipts})
+	newest := x.last.Newest
+	open, news, err := x.device.Settle(sales.Answers{Stamp: protocol.Stamp{Epoch: x.epoch, Height: newest.Height}, At: newest.Time, Questions: receipts})
+	if err == nil {
+		x.count(len(receipts)-len(open), news)
+	}
+	return open, err
 }
 
 func naming(receipts []*receipt) (q protocol.Query) {
@@ -104,35 +120,35 @@ func naming(receipts []*receipt) (q protocol.Query) {
 }
 
 // show asks about receipts with their payers' signatures, for which nodes also tell of a number that went to another entry, and of a bar.
-func (s *settling) show(ctx context.Context, receipts []*receipt) ([]protocol.SpendView, error) {
+func (x *exchange) show(receipts []*receipt) ([]protocol.SpendView, error) {
 	q := naming(receipts)
 	q.Shown = make([]protocol.Shown, len(receipts))
 	for i, m := range receipts {
-		raw, err := s.device.HandIn(*m)
+		raw, err := x.device.HandIn(*m)
 		if err != nil {
 			return nil, err
 		}
-		if command, err := protocol.DecodeCommand(s.client.Roster().Ledger, raw); err == nil && command.HandIn != nil {
+		if command, err := protocol.DecodeCommand(x.device.Roster().Ledger, raw); err == nil && command.HandIn != nil {
 			q.Shown[i] = command.HandIn.Shown()
 		}
 	}
-	return s.lookUp(ctx, q)
+	return x.lookUp(q)
 }
 
 // unconfirmed returns a receipt's stretches from the first that the ledger lacked at a height, or lately if that is 0.
 // So a sync that is cut off leaves less for the next.
-func (s *settling) unconfirmed(ctx context.Context, stretches [][]byte, height uint64) ([][]byte, error) {
+func (x *exchange) unconfirmed(stretches [][]byte, height uint64) ([][]byte, error) {
 	for len(stretches) > 0 {
 		q := protocol.Query{Height: height}
 		for _, raw := range stretches[:min(len(stretches), protocol.MaxShown)] {
-			command, err := protocol.DecodeCommand(s.client.Roster().Ledger, raw)
+			command, err := protocol.DecodeCommand(x.device.Roster().Ledger, raw)
 			if err != nil || command.HandIn == nil {
 				return stretches, nil
 			}
 			q.Spends, q.Shown = append(q.Spends, command.HandIn.ID()), append(q.Shown, command.HandIn.Shown())
 		}
 		q.ShortHashes = make([]protocol.ShortHash, len(q.Spends))
-		views, err := s.lookUp(ctx, q)
+		views, err := x.lookUp(q)
 		if err != nil {
 			return nil, err
 		}
@@ -145,32 +161,32 @@ func (s *settling) unconfirmed(ctx context.Context, stretches [][]byte, height u
 }
 
 // resolveOwn learns which of the device's own payments to new accounts bounced.
-func (s *settling) resolveOwn(ctx context.Context) error {
-	unsure, err := s.device.Unsure()
+func (x *exchange) resolveOwn() error {
+	unsure, err := x.device.Unsure()
 	if err != nil || len(unsure) == 0 {
 		return err
 	}
 	var q protocol.Query
 	for _, p := range unsure[:min(len(unsure), protocol.MaxPage)] {
-		q.Spends = append(q.Spends, protocol.SpendID{Device: s.device.Identity().Device, Seq: p.Seq})
+		q.Spends = append(q.Spends, protocol.SpendID{Device: x.device.Identity().Device, Seq: p.Seq})
 		q.ShortHashes = append(q.ShortHashes, p.Entry.ShortHash())
 	}
-	views, err := s.lookUp(ctx, q)
+	views, err := x.lookUp(q)
 	if err != nil {
 		return err
 	}
-	return s.device.Resolve(s.epoch, views)
+	return x.device.Resolve(x.epoch, views)
 }
 
 // reportRivals hands in the spends that the device refused as forks, so that their payers are barred.
-func (s *settling) reportRivals(ctx context.Context) error {
-	rivals, err := s.device.Rivals()
-	if err != nil || len(s.missing) > 0 { // a rival handed in before the missing receipts could be paid in place of one
+func (x *exchange) reportRivals() error {
+	rivals, err := x.device.Rivals()
+	if err != nil || len(x.missing) > 0 { // a rival handed in before the missing receipts could be paid in place of one
 		return err
 	}
-	s.inOffice.Store(false) // a rival may have come since
+	x.inOffice.Store(false) // a rival may have come since
 	for _, rival := range bySpend(rivals) {
-		if err := s.reportRival(ctx, *rival); err != nil {
+		if err := x.reportRival(*rival); err != nil {
 			return err
 		}
 	}
@@ -178,43 +194,43 @@ func (s *settling) reportRivals(ctx context.Context) error {
 }
 
 // reportRival hands in a rival. The device keeps it until the payer is barred or cleared.
-func (s *settling) reportRival(ctx context.Context, rival receipt) error {
-	command, err := s.device.HandIn(rival)
+func (x *exchange) reportRival(rival receipt) error {
+	command, err := x.device.HandIn(rival)
 	if err != nil {
 		return err
 	}
-	f, err := s.submit(ctx, command, true)
+	f, err := x.submit(command, true)
 	if err == nil && f.Result.Code == protocol.Gap { // the cheat will never fill it, but the two receipts are a proof by themselves
-		err = s.accuse(ctx, rival, command)
+		err = x.accuse(rival, command)
 	}
 	switch code := protocol.CodeOf(err); {
 	case code == protocol.Unavailable:
 		return err
 	case code == protocol.UnknownDevice: // there is nobody to bar
 	default:
-		views, err := s.show(ctx, []*receipt{&rival})
+		views, err := x.show([]*receipt{&rival})
 		if err != nil || views[0].Barred == protocol.OK && views[0].Line == nil && !views[0].Bounced { // a spend that was paid or bounced was no fork
 			return err
 		}
 	}
-	return s.device.DropRival(rival)
+	return x.device.DropRival(rival)
 }
 
 // accuse sends a rival's hand-in together with that of the receipt which has its number.
-func (s *settling) accuse(ctx context.Context, rival receipt, second []byte) error {
-	kept, err := s.device.Unsettled()
+func (x *exchange) accuse(rival receipt, second []byte) error {
+	kept, err := x.device.Unsettled()
 	for _, k := range kept {
 		if k.SpendID != rival.SpendID {
 			continue
 		}
-		first, err := s.device.HandIn(k)
+		first, err := x.device.HandIn(k)
 		if err != nil {
 			return err
 		} else if len(first) == 0 {
 			continue
 		}
 		accusation := protocol.Command{Accusation: &protocol.Accusation{A: first, B: second}}
-		if _, err = s.client.submitAnew(ctx, accusation.Encode(s.client.Roster().Ledger), false); protocol.CodeOf(err) == protocol.Unavailable {
+		if _, err = x.confirm(HandIn, accusation.Encode(x.device.Roster().Ledger)); protocol.CodeOf(err) == protocol.Unavailable {
 			return err
 		}
 	}
@@ -223,41 +239,43 @@ func (s *settling) accuse(ctx context.Context, rival receipt, second []byte) err
 
 // handIn submits receipts that are sorted by payer: payers side by side, and each
 // one's receipts in turn.
-func (s *settling) handIn(ctx context.Context, receipts []*receipt, first bool) error {
-	group, ctx := errgroup.WithContext(ctx)
+func (x *exchange) handIn(receipts []*receipt, first bool) error {
+	var group errgroup.Group
+	var failed atomic.Bool
 	group.SetLimit(parallelHandIns)
 	var sent atomic.Int64
-	for len(receipts) > 0 {
+	for len(receipts) > 0 && !failed.Load() {
 		n := 1
 		for n < len(receipts) && receipts[n].Device == receipts[0].Device {
 			n++
 		}
 		payers := receipts[:n]
 		receipts = receipts[n:]
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer func() { failed.CompareAndSwap(false, err != nil) }()
 			if first && len(payers) > fewReceipts && !slices.ContainsFunc(payers, (*receipt).Displaced) {
-				return s.handInCarriers(ctx, payers, &sent)
+				return x.handInCarriers(payers, &sent)
 			}
-			return s.handInEach(ctx, payers, &sent)
+			return x.handInEach(payers, &sent)
 		})
 	}
 	err := group.Wait()
-	s.HandedIn += int(sent.Load())
+	x.HandedIn += int(sent.Load())
 	return err
 }
 
 // handInCarriers is the short way to settle many receipts of one payer. Each has the earlier ones in its tail, so one by one
 // they would take megabytes, and use up the payer's budget. Those that stay open are still due, and get verdicts of their own.
-func (s *settling) handInCarriers(ctx context.Context, receipts []*receipt, sent *atomic.Int64) error {
+func (x *exchange) handInCarriers(receipts []*receipt, sent *atomic.Int64) error {
 	for previous := (protocol.SpendID{}); len(receipts) > 0; {
-		n, command, err := s.carrier(receipts, previous)
+		n, command, err := x.carrier(receipts, previous)
 		if err != nil {
 			return err
 		} else if len(command) == 0 {
 			receipts = receipts[n:]
 			continue
 		}
-		f, err := s.client.submitAnew(ctx, command, false)
+		f, err := x.confirm(HandIn, command)
 		if protocol.CodeOf(err) == protocol.Unavailable {
 			return err
 		} else if err != nil || f.Result.Code != protocol.OK && f.Result.Code != protocol.AlreadyConfirmed {
@@ -271,21 +289,21 @@ func (s *settling) handInCarriers(ctx context.Context, receipts []*receipt, sent
 
 // handInEach gets a verdict on each of one payer's receipts. Once it has sent enough
 // that the ledger had no use for, it leaves to a later sync those that lie behind the same gap.
-func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *atomic.Int64) error {
+func (x *exchange) handInEach(receipts []*receipt, sent *atomic.Int64) error {
 	gap, inVain := uint64(math.MaxUint64), 0
 	for _, m := range receipts {
-		stretches, command, err := s.device.HandIns(*m)
+		stretches, command, err := x.device.HandIns(*m)
 		if err != nil {
 			return err
 		} else if len(command) == 0 { // the device has lost it, so only its payer can bring it back
 			m.HandedIn, m.Accused = true, true
 			continue
 		}
-		after, _ := s.tailOf(command)
+		after, _ := x.tailOf(command)
 		if m.PutOff = inVain >= batchBytes && after >= gap && len(stretches) == 0 && !m.Displaced(); m.PutOff {
 			continue
 		}
-		if err := s.handInOne(ctx, m, stretches, command); err != nil {
+		if err := x.handInOne(m, stretches, command); err != nil {
 			return err
 		}
 		if sent.Add(1); m.Verdict == protocol.Gap {
@@ -297,20 +315,20 @@ func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *at
 	return nil
 }
 
-func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte, command []byte) error {
+func (x *exchange) handInOne(m *receipt, stretches [][]byte, command []byte) error {
 	m.Accused = m.Displaced()
-	if m.Forged(s.client.Roster()) { // It will most likely be denied, and need not go twice. If this fails, submit tries again.
-		_ = s.proveInOffice(ctx)
+	if m.Forged(x.device.Roster()) { // It will most likely be denied, and need not go twice. If this fails, submit tries again.
+		_ = x.proveInOffice()
 	}
-	f, err := s.submit(ctx, command, m.Accused)
+	f, err := x.submit(command, m.Accused)
 	if len(stretches) > 0 && !m.Confirmed && mayBeGap(f, err) {
 		var lacking [][]byte
-		if lacking, err = s.unconfirmed(ctx, stretches, 0); err != nil {
+		if lacking, err = x.unconfirmed(stretches, 0); err != nil {
 			return err
 		}
-		f, err = s.submitInOrder(ctx, append(lacking, command))
-		if last := stretches[len(stretches)-1:]; mayBeGap(f, err) && s.endOf(last[0])+protocol.StretchEntries < m.Seq {
-			lacking, err := s.unconfirmed(ctx, last, 0)
+		f, err = x.submitInOrder(append(lacking, command))
+		if last := stretches[len(stretches)-1:]; mayBeGap(f, err) && x.endOf(last[0])+protocol.StretchEntries < m.Seq {
+			lacking, err := x.unconfirmed(last, 0)
 			if err != nil {
 				return err
 			}
@@ -324,7 +342,6 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte
 		return err
 	default: // the committee's refusal of one receipt must not hold up the rest
 		m.HandedIn, m.Verdict = true, code
-		progressed(ctx)
 	}
 	return nil
 }
@@ -334,8 +351,8 @@ func mayBeGap(f *protocol.Confirmation, err error) bool {
 }
 
 // endOf returns the last entry of a hand-in.
-func (s *settling) endOf(command []byte) uint64 {
-	m, err := protocol.DecodeCommand(s.client.Roster().Ledger, command)
+func (x *exchange) endOf(command []byte) uint64 {
+	m, err := protocol.DecodeCommand(x.device.Roster().Ledger, command)
 	if err != nil || m.HandIn == nil {
 		return 0
 	}
@@ -344,32 +361,37 @@ func (s *settling) endOf(command []byte) uint64 {
 
 // submit hands in a receipt. A quorum that denies its device may be of a committee that has handed over without
 // knowing it, and the device enrolled since. So the denial counts only if it comes after the committee has shown itself in office.
-func (s *settling) submit(ctx context.Context, command []byte, several bool) (*protocol.Confirmation, error) {
-	inOffice := s.inOffice.Load()
-	f, err := s.client.submitAnew(ctx, command, several)
+func (x *exchange) submit(command []byte, several bool) (*protocol.Confirmation, error) {
+	kind, inOffice := HandIn, x.inOffice.Load()
+	if several {
+		kind = Accuse
+	}
+	f, err := x.confirm(kind, command)
 	if inOffice || protocol.CodeOf(err) != protocol.UnknownDevice {
 		return f, err
-	} else if s.dropped { // It can have no report confirmed, so this receipt stays open, and the others go on.
+	} else if x.dropped { // It can have no report confirmed, so this receipt stays open, and the others go on.
 		return nil, device.ErrDropped
 	}
-	if err := s.proveInOffice(ctx); err != nil {
+	if err := x.proveInOffice(); err == ErrGaveUp {
+		return nil, err
+	} else if err != nil {
 		return nil, protocol.Errorf(protocol.Unavailable, "a receipt must wait until the committee confirms a message from this device: %v", err)
 	}
-	return s.client.submitAnew(ctx, command, several)
+	return x.confirm(kind, command)
 }
 
 // proveInOffice has a report confirmed, whose nonce nobody has seen before. A quorum then has every enrolment
 // that came before it. Any verdict will do, so a lost device can do this too. What the answer says of the device is left to its next sync.
-func (s *settling) proveInOffice(ctx context.Context) error {
-	_, err, _ := s.proving.Do("", func() (any, error) { // one report serves all the hand-ins that are on their way
-		if s.inOffice.Load() {
+func (x *exchange) proveInOffice() error {
+	_, err, _ := x.proving.Do("", func() (any, error) { // one report serves all the hand-ins that are on their way
+		if x.inOffice.Load() {
 			return nil, nil
 		}
-		report, err := s.device.Report()
+		report, err := x.device.Report()
 		if err == nil {
-			_, err = s.client.Submit(ctx, report.Command)
+			_, err = x.confirm(Report, report.Command)
 		}
-		s.inOffice.Store(err == nil)
+		x.inOffice.Store(err == nil)
 		return nil, err
 	})
 	return err
@@ -377,9 +399,9 @@ func (s *settling) proveInOffice(ctx context.Context) error {
 
 // submitInOrder returns the verdict on the last command, or on the first that the ledger does not confirm, which
 // leaves those after it beyond a gap.
-func (s *settling) submitInOrder(ctx context.Context, commands [][]byte) (f *protocol.Confirmation, err error) {
+func (x *exchange) submitInOrder(commands [][]byte) (f *protocol.Confirmation, err error) {
 	for _, command := range commands {
-		if f, err = s.submit(ctx, command, false); protocol.CodeOf(err) == protocol.NothingNew {
+		if f, err = x.submit(command, false); protocol.CodeOf(err) == protocol.NothingNew {
 			continue
 		} else if err != nil || f.Result.Code != protocol.OK && f.Result.Code != protocol.AlreadyConfirmed {
 			break

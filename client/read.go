@@ -14,14 +14,14 @@ import (
 // A Reader reads the ledger with one key: a device's, a recovery key or a
 // steward's. It asks one node, and believes what f+1 have signed, as of a recent height.
 type Reader struct {
-	client *Client
-	key    ed25519.PrivateKey
-	node   *int           // if set, this node's word alone is taken
-	device *device.Device // if set, no answer is older than what it has seen
-	least  uint64         // no answer is below this height
-	free   bool           // any recent height will do, so a stale one is not asked for again
-	moving bool           // a height that is too old is given up for a higher one
-	noted  bool           // the caller notes the height itself, and so hears if the disk fails
+	client   *Client
+	key      ed25519.PrivateKey
+	node     *int           // if set, this node's word alone is taken
+	device   *device.Device // if set, no answer is older than what it has seen
+	least    protocol.Stamp // no answer is below this height, unless a loss has been accepted since
+	free     bool           // any recent height will do, so a stale one is not asked for again
+	moving   bool           // a height that is too old is given up for a higher one
+	enrolled bool           // the key is a device's
 }
 
 // Reader returns a reader that signs its queries with key.
@@ -30,7 +30,7 @@ func (c *Client) Reader(key ed25519.PrivateKey) Reader { return Reader{client: c
 // ReaderOf returns a reader for a device. Its answers are never older than what the device has seen confirmed, whichever nodes are in reach.
 func (c *Client) ReaderOf(d *device.Device) Reader {
 	_ = c.learn(d.Roster().HandoversSince(0)...)
-	return Reader{client: c, key: d.Identity().Key, device: d}
+	return Reader{client: c, key: d.Identity().Key, device: d, enrolled: true}
 }
 
 // recent picks the height for a read.
@@ -44,11 +44,14 @@ func (r Reader) recent(ctx context.Context) (uint64, error) {
 // highest returns the highest height that the reader knows of.
 func (r Reader) highest() (uint64, error) {
 	newest := r.client.Newest().Height
+	if r.client.Roster().OnPath(r.least) {
+		newest = max(newest, r.least.Height)
+	}
 	if r.device == nil {
-		return max(newest, r.least), nil
+		return newest, nil
 	}
 	seen, err := r.device.Height(r.client.Roster())
-	return max(newest, seen, r.least), err
+	return max(newest, seen), err
 }
 
 // From returns a reader that takes one node's word, to compare it with others'.
@@ -113,7 +116,7 @@ func (r Reader) predatesKey(view *protocol.View, err error) bool {
 	} else if err != nil {
 		return protocol.CodeOf(err) == protocol.UnknownAccount
 	}
-	return r.device != nil && view.Account != nil &&
+	return r.enrolled && view.Account != nil &&
 		!slices.ContainsFunc(view.Account.Devices, func(d protocol.DeviceView) bool { return d.Key == key })
 }
 
@@ -123,15 +126,15 @@ func (r Reader) readAt(ctx context.Context, q protocol.Query) (*protocol.View, e
 	if err != nil {
 		return nil, err
 	}
-	if r.device != nil && r.node == nil && !r.noted {
-		_ = r.device.Saw(roster, q.Height) // a full disk must not hide the answer
+	if r.device != nil && r.node == nil && r.device.Learn(roster) == nil {
+		_ = r.device.Saw(roster.Stamp(q.Height)) // a full disk must not hide the answer
 	}
 	return answer.View()
 }
 
 // update is as of q's height, or a higher one if that is too old.
 func (r Reader) update(ctx context.Context, q protocol.Query) (u *protocol.Update, err error) {
-	r.free, r.least = true, q.Height
+	r.free, r.least = true, r.client.Roster().Stamp(q.Height)
 	_, err = r.moveOn(ctx, &q, func(r Reader, ctx context.Context, q protocol.Query) (_ *protocol.View, err error) {
 		u, err = read(ctx, r, q, (*protocol.Roster).VerifyUpdate)
 		return nil, err
@@ -200,6 +203,8 @@ func askOne[T any](ctx context.Context, c *Client, node int, q question[T]) (non
 	return answer, err
 }
 
+var errMisfit = protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
+
 // field reads, and picks out the part of the view that answers the query.
 func field[T any](ctx context.Context, r Reader, q *protocol.Query, pick func(*protocol.View) *T) (*T, error) {
 	view, err := r.readOn(ctx, q)
@@ -209,7 +214,7 @@ func field[T any](ctx context.Context, r Reader, q *protocol.Query, pick func(*p
 	if part := pick(view); part != nil {
 		return part, nil
 	}
-	return nil, protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
+	return nil, errMisfit
 }
 
 // Account returns an account's balance, escrow and devices.

@@ -13,7 +13,7 @@ import (
 // old number, since its payments can be confirmed only under that.
 func (c *Client) addOrRegain(ctx context.Context, d *device.Device, add protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
 	id, standing := d.Identity(), d.Standing()
-	if add.Kind == protocol.AddDevice && len(add.Replaces) == 0 && id.Account == add.Account && len(standing) > 0 && c.Roster().Committee().Rules >= 2 && c.lossSinceGrant(d) {
+	if add.Kind == protocol.AddDevice && len(add.Replaces) == 0 && id.Account == add.Account && len(standing) > 0 && c.Roster().Committee().Rules >= 2 && lossSince(c.Roster(), d.Certificate()) {
 		regain := add
 		regain.Kind, regain.Device, regain.Standing = protocol.RegainDevice, id.Device, standing
 		if result, err := c.Order(ctx, regain, keys...); protocol.CodeOf(err) != protocol.UnknownDevice { // which says that the number is not vacant

@@ -15,7 +15,7 @@ var errRolledBack = protocol.Errorf(protocol.RolledBack,
 // checkForRollback looks for the answers to an offer that suggest that the committee's history was rolled back. On such
 // an answer it sends the nodes the newest certificate that the device holds. If that certificate proves a rollback,
 // the nodes stop, and checkForRollback returns their reason.
-func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *protocol.Confirmation, refusal error) error {
+func (c *Client) checkForRollback(ctx context.Context, held *protocol.Certificate, f *protocol.Confirmation, refusal error) error {
 	verdict, epoch := verdictOf(f, refusal), c.Roster().Epoch()
 	if f != nil {
 		epoch = f.Outcome.Epoch
@@ -23,7 +23,6 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 	if verdict != protocol.Ahead && verdict != protocol.Gap && verdict != protocol.UnknownDevice {
 		return nil
 	}
-	held := d.Certificate()
 	if held == nil || held.Outcome.Epoch > c.Roster().Epoch() {
 		return nil
 	} else if held.Outcome.Epoch > epoch {
@@ -32,21 +31,21 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 	return c.showEvidence(ctx, held) // if that is nil, the caller reports the offer's own answer
 }
 
-// checkIfDropped follows up the answer that a device is unknown, and stops the device if an accepted loss has taken its enrolment.
+// checkIfDropped follows up the answer that a device is unknown, and returns device.ErrDropped if an accepted loss has taken its enrolment.
 // Its member is then told to retire it, so it asks again, and hears only nodes that have first shown a certificate of the newest epoch: after a
 // recovery, others may be far behind. It takes a quorum's refusal, or a confirmation from that epoch.
-func (c *Client) checkIfDropped(ctx context.Context, d *device.Device, command []byte, f *protocol.Confirmation, refusal error) error {
-	if verdictOf(f, refusal) != protocol.UnknownDevice || !c.lossSinceGrant(d) {
+func (c *Client) checkIfDropped(ctx context.Context, r Request, f *protocol.Confirmation, refusal error) error {
+	if verdictOf(f, refusal) != protocol.UnknownDevice || !lossSince(c.Roster(), r.held) {
 		return nil
 	}
 	f, err := ask(ctx, c, question[*protocol.Confirmation]{
-		size:   len(command),
+		size:   len(r.Command),
 		proven: true,
 		call: func(ctx context.Context, node protocol.Node) (*protocol.Confirmation, string, error) {
 			if _, t, err := c.statusOf(ctx, node); err != nil || t.Outcome.Epoch < c.Roster().Epoch() {
 				return nil, "", errBehind
 			}
-			f, err := c.submitTo(ctx, node, command)
+			f, err := c.submitTo(ctx, node, r.Command)
 			if err == nil && f.Outcome.Epoch < c.Roster().Epoch() {
 				return nil, "", errBehind
 			}
@@ -54,18 +53,14 @@ func (c *Client) checkIfDropped(ctx context.Context, d *device.Device, command [
 		},
 	})
 	if verdictOf(f, err) == protocol.UnknownDevice {
-		return d.Drop()
+		return device.ErrDropped
 	}
 	return cmp.Or[error](err, errBehind)
 }
 
-// lossSinceGrant reports whether a loss has been accepted since the certificate that a device holds.
-func (c *Client) lossSinceGrant(d *device.Device) bool {
-	var since uint32
-	if held := d.Certificate(); held != nil {
-		since = held.Outcome.Epoch
-	}
-	return c.Roster().LossAcceptedSince(since)
+// lossSince reports whether a loss has been accepted since the certificate that a device holds, which may be nil.
+func lossSince(roster *protocol.Roster, held *protocol.Certificate) bool {
+	return roster.LossAcceptedSince(cmp.Or(held, new(protocol.Certificate)).Outcome.Epoch)
 }
 
 var errBehind = protocol.Errorf(protocol.Unavailable, "some nodes have not caught up since the recovery; nothing is lost, so try again later")

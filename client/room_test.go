@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
@@ -128,7 +129,7 @@ func TestLong_AnHonestReceiptSettlesThoughATillHasNoRoomForIt(t *testing.T) {
 	require.ErrorContains(t, r.Doubt(), "keep its text")
 
 	for range 2 {
-		require.Equal(t, 1, fixture.Must(n.client().Settle(t.Context(), shop.Device, true)).Waiting)
+		require.Equal(t, 1, fixture.Must(n.client().Exchange(t.Context(), shop.Device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Waiting)
 		shop = shop.backup()
 		fixture.WantCode(t, fixture.Must(shop.Receipts())[0].Delay(), device.NeedsRest)
 		require.Less(t, shop.stretchBytes(), protocol.MaxStretchBytes, "confirmed stretches leave their room")
@@ -136,7 +137,7 @@ func TestLong_AnHonestReceiptSettlesThoughATillHasNoRoomForIt(t *testing.T) {
 	for range 2 {
 		fixture.WantCode(t, errOf(shop.Receive(text)), device.AlreadyReceived)
 	}
-	require.Len(t, fixture.Must(n.client().Settle(t.Context(), shop.Device, true)).Paid, 1)
+	require.Len(t, fixture.Must(n.client().Exchange(t.Context(), shop.Device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Paid, 1)
 	shop.expectBalance(20_00)
 	require.Equal(t, protocol.OK, payer.barred())
 }

@@ -14,21 +14,21 @@ import (
 
 func TestInARushASyncReadsOnlyWhatCannotWait(t *testing.T) {
 	for name, c := range map[string]struct {
-		options          ReconnectOptions
+		options          Plan
 		calm, receipt    bool
 		paused, asked    bool
 		reads, informing bool
 	}{
 		"no receipts":           {informing: true},
 		"no rush":               {calm: true, reads: true, informing: true},
-		"the member asks":       {options: ReconnectOptions{HandIn: true}, reads: true, informing: true},
-		"the caller asks":       {options: ReconnectOptions{Read: true}, reads: true, informing: true},
+		"the member asks":       {options: Plan{Why: Urgent}, reads: true, informing: true},
+		"the caller asks":       {options: Plan{Why: ForNews}, reads: true, informing: true},
 		"told no balance":       {paused: true, reads: true, informing: true},
 		"a receipt":             {receipt: true, reads: true, informing: true},
-		"back for it":           {options: ReconnectOptions{Returning: true}, receipt: true, asked: true, reads: true, informing: true},
-		"back, and yet to ask":  {options: ReconnectOptions{Returning: true}, receipt: true, reads: true, informing: true},
-		"back after the rush":   {options: ReconnectOptions{Returning: true}, receipt: true, calm: true, reads: true, informing: true},
-		"back with none to ask": {options: ReconnectOptions{Returning: true}, informing: true},
+		"back for it":           {options: Plan{Why: Returning}, receipt: true, asked: true, reads: true, informing: true},
+		"back, and yet to ask":  {options: Plan{Why: Returning}, receipt: true, reads: true, informing: true},
+		"back after the rush":   {options: Plan{Why: Returning}, receipt: true, calm: true, reads: true, informing: true},
+		"back with none to ask": {options: Plan{Why: Returning}, informing: true},
 	} {
 		n := newNetwork(t)
 		payer, shop := n.newMember(10), n.newMember(0)
@@ -43,10 +43,10 @@ func TestInARushASyncReadsOnlyWhatCannotWait(t *testing.T) {
 			n.rush()
 		}
 		informed := false
-		c.options.Informed, c.options.MaxNews = func() { informed = true }, 5
-		r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, c.options))
+		c.options.Informed, c.options.Lines = func() { informed = true }, 5
+		r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, c.options))
 		require.Equal(t, []bool{c.reads, c.informing}, []bool{r.Account != nil, informed}, name)
-		require.Equal(t, c.reads && (c.calm || c.paused || c.options.HandIn || c.options.Read), len(r.News) > 0, name)
+		require.Equal(t, c.reads && (c.calm || c.paused || c.options.Why >= ForNews), len(r.News) > 0, name)
 		if !c.reads {
 			require.EqualValues(t, 7, *r.Synced.Balance, name)
 		}
@@ -57,8 +57,8 @@ func TestAPayeeBacksOffAtRandomWhileARushLastsAndHandsInAfterAnHour(t *testing.T
 	n := newNetwork(t)
 	payer, shop := n.newMember(10), n.newMember(0)
 	fixture.Must(shop.Receive(payer.pay(shop, 1)))
-	reconnect := func(returning bool, random func(int64) int64) Reconnected {
-		return fixture.Must(New(n.Founding, n, Options{Random: random}).Reconnect(n.soon(), shop.Device, ReconnectOptions{Returning: returning}))
+	reconnect := func(returning bool, random func(int64) int64) Exchanged {
+		return fixture.Must(New(n.Founding, n, Options{Random: random}).Exchange(n.soon(), shop.Device, Plan{Why: map[bool]Reason{true: Returning}[returning]}))
 	}
 	lowest, highest := func(int64) int64 { return 0 }, func(n int64) int64 { return n - 1 }
 	for i, c := range []struct{ pass, least, most time.Duration }{{0, 42, 70}, {80, 48, 80}, {160, 60, 100}, {3320, 60, 100}} {
@@ -79,7 +79,7 @@ func TestADeviceThatComesBackByItselfTakesOnePlaceInACrowd(t *testing.T) {
 		payer, crowd := n.newMember(10), &link{usual: 4 * time.Second}
 		n.rush()
 		c := n.over(crowd, Options{})
-		fixture.Must(c.Reconnect(n.soon(), payer.Device, ReconnectOptions{Returning: true}))
+		fixture.Must(c.Exchange(n.soon(), payer.Device, Plan{Why: Returning}))
 		require.EqualValues(t, 1, crowd.dials.Swap(0))
 		fixture.Must(c.Sync(n.soon(), payer.Device, 0))
 		require.EqualValues(t, 3, crowd.dials.Load())
@@ -101,7 +101,7 @@ func TestADeviceLeavesItsReadsOnlyUntilTheCrowdIsRefilled(t *testing.T) {
 				n.rush()
 				n.set(manner{crowded: c.crowdLasts > 0}, all...)
 				queue := &link{usual: c.queued}
-				r := fixture.Must(n.over(queue, Options{Patience: never}).Reconnect(n.soon(), shop.Device, ReconnectOptions{Refilled: func(Synced) { queue.usual = 0 }}))
+				r := fixture.Must(n.over(queue, Options{Patience: never}).Exchange(n.soon(), shop.Device, Plan{Refilled: func(Synced) { queue.usual = 0 }}))
 				refilled := time.Now()
 				if c.crowdLasts > 0 {
 					require.Equal(t, []any{true, 0, true}, []any{r.Synced.Rush, len(r.Settled.Paid), r.ComeBack > 0})
@@ -110,7 +110,7 @@ func TestADeviceLeavesItsReadsOnlyUntilTheCrowdIsRefilled(t *testing.T) {
 				}
 				require.WithinRange(t, time.Now(), refilled.Add(c.least), refilled.Add(c.most))
 				if c.crowdLasts > 0 {
-					r = fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{Keeps: r.Appointment}))
+					r = fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Keeps: r.Appointment}))
 				}
 				require.Equal(t, []any{true, 1}, []any{r.Synced.Rush, len(r.Settled.Paid)})
 			})
@@ -126,9 +126,12 @@ func TestNotEvenAnEndlessRushKeepsADeviceFromReading(t *testing.T) {
 	n.rush()
 	reads := 0
 	for range 32 {
-		r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{MaxNews: 5}))
+		r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Lines: 5}))
 		require.True(t, r.Synced.Rush)
-		reads += len(r.News)
+		if reads += len(r.News); len(r.News) > 0 {
+			payer.pay(shop, 1) // news for the next read
+			payer.sync()
+		}
 	}
 	require.Equal(t, 2, reads)
 }
@@ -144,19 +147,19 @@ func TestARushDoesNotKeepATillFromHearingOfABar(t *testing.T) {
 	}
 	require.Equal(t, protocol.Forked, cheat.barred())
 	n.rush()
-	r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{MaxNews: 5}))
+	r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Lines: 5}))
 	require.True(t, r.Synced.Rush)
-	require.Zero(t, r.MaxNews)
+	require.Zero(t, r.Lines)
 	fixture.WantCode(t, errOf(shop.Receive(third.pay(shop, 50_00))), device.PayerBarred)
 }
 
 // A cheat can see to it that a receipt waits: it pays 0.01, and does not sync.
 func TestATillWithAReceiptWaitingHearsOfABarInARush(t *testing.T) {
 	for name, c := range map[string]struct {
-		options ReconnectOptions
+		options Plan
 		crowded bool
 	}{
-		"it comes back for the receipt": {options: ReconnectOptions{Returning: true}},
+		"it comes back for the receipt": {options: Plan{Why: Returning}},
 		"its node is crowded":           {crowded: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -164,7 +167,7 @@ func TestATillWithAReceiptWaitingHearsOfABarInARush(t *testing.T) {
 				shop, cheat := n.newMember(0), n.newMember(100_00)
 				fixture.Must(shop.Receive(n.newMember(1).pay(shop, 1)))
 				n.rush()
-				require.NotZero(t, fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{})).ComeBack)
+				require.NotZero(t, fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{})).ComeBack)
 				twin, third := cheat.backup(), cheat.backup()
 				for i, m := range []member{cheat, twin} {
 					m.pay(m, protocol.Amount(1+i))
@@ -174,7 +177,7 @@ func TestATillWithAReceiptWaitingHearsOfABarInARush(t *testing.T) {
 				n.Pass(time.Minute)
 				n.rush()
 				n.set(manner{crowded: c.crowded}, all...)
-				r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, c.options))
+				r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, c.options))
 				require.True(t, r.Synced.Rush)
 				require.Equal(t, c.crowded, r.Account == nil, "a balance may count receipts that the till has not asked about")
 				fixture.WantCode(t, errOf(shop.Receive(third.pay(shop, 50_00))), device.PayerBarred)

@@ -130,7 +130,7 @@ func TestAnAnswerAboutOtherSpendsSettlesNothing(t *testing.T) {
 	fixture.Must(shop.Receive(payer.pay(shop, 5)))
 	n.Order(protocol.Action{Kind: protocol.ReportLost, Account: shop.account(), Device: shop.Identity().Device})
 	n.set(manner{view: func(v *protocol.View) { v.Spends = nil }}, all...)
-	fixture.WantCode(t, errOf(n.client().Settle(n.soon(), shop.Device, true)), protocol.Malformed)
+	fixture.WantCode(t, errOf(n.client().Exchange(n.soon(), shop.Device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})), protocol.Malformed)
 }
 
 func TestPayersReceiptsAreHandedInSideBySide(t *testing.T) {
@@ -165,7 +165,7 @@ func TestATillWithMoreThanAPageOfReceiptsSettlesThemAll(t *testing.T) {
 		}
 		return n.View(q)
 	}}
-	fixture.WantCode(t, errOf(refusesFullPages.client().Settle(n.soon(), shop.backup().Device, false)), protocol.TooLarge)
+	fixture.WantCode(t, errOf(refusesFullPages.client().Exchange(n.soon(), shop.backup().Device, client.Plan{ReceiptsOnly: true})), protocol.TooLarge)
 	if s := shop.settle(false); len(s.Paid) != len(unseen) {
 		t.Fatalf("%d are paid, and %d wait", len(s.Paid), s.Waiting)
 	}
@@ -177,7 +177,7 @@ func TestAReceiptThatCannotBeHandedInIsReportedAndKept(t *testing.T) {
 	config.Recall = func(protocol.SpendID) (*protocol.Receipt, error) { return nil, errDisk }
 	d := fixture.Must(device.Open(shop.memory.Clone(), config))
 	fixture.WantCode(t, d.KeepUnseen([]device.Received{{SpendID: protocol.SpendID{Device: 1, Seq: 1}, Entry: fixture.Spend(1, 1)}}), protocol.OK)
-	if s, err := n.client().Settle(n.soon(), d, true); err != errDisk || s.Waiting != 1 || s.HandedIn != 0 {
+	if s, err := n.client().Exchange(n.soon(), d, client.Plan{Why: client.Urgent, ReceiptsOnly: true}); err != errDisk || s.Waiting != 1 || s.HandedIn != 0 {
 		t.Fatalf("%+v, %v", s, err)
 	}
 }
@@ -211,7 +211,7 @@ func TestManyPayersReceiptsGoInOneCallAndOnlyTheLastOfEach(t *testing.T) {
 		fixture.Must(shop.Receive(payer.pay(shop, 2)))
 	}
 	n.count()
-	r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, client.ReconnectOptions{MaxNews: 30}))
+	r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, client.Plan{Lines: 30}))
 	// A sync and an update, the hand-ins, then a refill and an update that count the income.
 	calls, _ := n.count()
 	require.Equal(t, []int{5, 25, 50, 30, 75}, []int{calls, r.Settled.HandedIn, len(r.Settled.Paid), len(r.News), int(r.Account.Balance)})

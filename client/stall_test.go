@@ -17,8 +17,8 @@ import (
 
 func (m member) fetchName() { require.NoError(m.n.t, m.n.client().FetchName(m.n.soon(), m.Device)) }
 
-func (m member) reconnect(o ReconnectOptions) Reconnected {
-	return fixture.Must(m.n.client().Reconnect(m.n.soon(), m.Device, o))
+func (m member) reconnect(o Plan) Exchanged {
+	return fixture.Must(m.n.client().Exchange(m.n.soon(), m.Device, o))
 }
 
 // takes returns why a receipt is refused or pending, if it is.
@@ -67,7 +67,7 @@ func TestAPrintedNameOutlastsItsCommitteeByAYear(t *testing.T) {
 	}
 	reprint := func() string {
 		c := n.client()
-		fixture.Must(c.Reconnect(n.soon(), shop.Device, ReconnectOptions{}))
+		fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{}))
 		require.NoError(t, c.FetchName(n.soon(), shop.Device))
 		return fixture.Must(shop.StandingInvoice(0))
 	}
@@ -84,10 +84,10 @@ func TestATillTurnsDownABarredDeviceAndWarnsOfALostOne(t *testing.T) {
 	n := newNetwork(t)
 	shop, honest, stolen, cheat := n.newMember(0), n.newMember(100), n.newMember(100), n.newMember(100)
 	n.Order(protocol.Action{Kind: protocol.ReportLost, Account: stolen.account(), Device: stolen.Identity().Device})
-	shop.reconnect(ReconnectOptions{})
+	shop.reconnect(Plan{})
 	require.Equal(t, protocol.OK, shop.takes(stolen.pay(shop, 1)), "a device that takes no payments is spared the list")
 
-	shop.reconnect(ReconnectOptions{})
+	shop.reconnect(Plan{})
 	n.Pass(25 * time.Hour)
 	twin := cheat.backup()
 	cheat.pay(honest, 1)
@@ -97,14 +97,14 @@ func TestATillTurnsDownABarredDeviceAndWarnsOfALostOne(t *testing.T) {
 	n.set(manner{view: func(v *protocol.View) {
 		v.Stopped = protocol.Stopped{Barred: []protocol.DeviceID{honest.Identity().Device}}
 	}}, 0, 1)
-	shop.reconnect(ReconnectOptions{})
+	shop.reconnect(Plan{})
 
 	for _, till := range []member{shop.backup(), shop} {
 		require.Equal(t, protocol.OK, till.takes(honest.pay(till, 1)))
 		require.Equal(t, device.PayerLost, till.takes(stolen.pay(till, 1)))
 		require.Equal(t, device.PayerBarred, till.takes(cheat.pay(till, 1)))
 	}
-	shop.reconnect(ReconnectOptions{})
+	shop.reconnect(Plan{})
 	shop.expectBalance(5) // the lost device's payments are within its grant
 }
 
@@ -115,7 +115,7 @@ func TestATillHearsOfEachStoppedDeviceOnlyUntilItsGrantExpires(t *testing.T) {
 	n.set(manner{view: func(v *protocol.View) { heard = v.Stopped.Lost }}, 0, 1, 2, 3, 4, 5, 6)
 	hears := func(till member) []protocol.DeviceID {
 		n.Pass(time.Minute)
-		till.reconnect(ReconnectOptions{Till: true})
+		till.reconnect(Plan{Till: true})
 		return heard
 	}
 	n.Pass(ledgertest.Lifetime / 2)
@@ -178,9 +178,10 @@ func TestATillLearnsTheNamesInItsNewsAndNoOthers(t *testing.T) {
 	payer.pay(shop, 1)
 	fixture.Must(payer.Spend(device.Bill{To: 999, Amount: 1}))
 	payer.sync()
-	require.Empty(t, shop.reconnect(ReconnectOptions{}).Names)
-	require.Equal(t, protocol.Names{payer.account(): "Member"}, shop.reconnect(ReconnectOptions{MaxNews: 9, Till: true}).Names)
-	require.Equal(t, protocol.Names{shop.account(): "Member"}, payer.reconnect(ReconnectOptions{MaxNews: 9, Till: true}).Names)
+	shop.reconnect(Plan{})
+	require.Empty(t, shop.namesIn([]protocol.Line{{From: payer.account()}}))
+	require.Equal(t, protocol.Names{payer.account(): "Member"}, shop.namesIn(shop.reconnect(Plan{Lines: 9, Till: true}).News))
+	require.Equal(t, protocol.Names{shop.account(): "Member"}, payer.namesIn(payer.reconnect(Plan{Lines: 9, Till: true}).News))
 	_, err := n.View(&protocol.Query{Kind: protocol.QueryName, Account: payer.account(), Key: protocol.PublicKeyOf(shop.Identity().Key)})
 	fixture.WantCode(t, err, protocol.NotAllowed)
 }

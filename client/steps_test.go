@@ -24,7 +24,7 @@ func TestIncomeThatIsHandedInPaysWaitingSpendsInTheSameVisit(t *testing.T) {
 		if income > 0 {
 			fixture.Must(phone.Receive(customer.pay(phone, income)))
 		}
-		r, err := n.client().Reconnect(n.soon(), phone.Device, ReconnectOptions{HandIn: true})
+		r, err := n.client().Exchange(n.soon(), phone.Device, Plan{Why: Urgent})
 		if _, submits := n.count(); income == 0 {
 			require.Equal(t, []any{protocol.NoCredit, 1}, []any{protocol.CodeOf(err), submits})
 		} else {
@@ -40,8 +40,10 @@ func TestADeviceThatKnowsItIsLostAsksForNoUpdateAndSendsOneSync(t *testing.T) {
 	shop.sync()
 	c := n.watched(func(q *protocol.Query) { require.Equal(t, protocol.QuerySpends, q.Kind) })
 	for _, settle := range []func() Settled{
-		func() Settled { return fixture.Must(c.Reconnect(n.soon(), shop.Device, ReconnectOptions{})).Settled },
-		func() Settled { return fixture.Must(c.Settle(n.soon(), shop.Device, false)) },
+		func() Settled { return fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{})).Settled },
+		func() Settled {
+			return fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{ReceiptsOnly: true})).Settled
+		},
 	} {
 		fixture.Must(shop.Receive(payer.pay(shop, 5)))
 		require.Equal(t, payer.account(), settle().Paid[0].From)
@@ -94,11 +96,11 @@ func TestNewsIsBoundedAndEachUpdateIsNoOlderThanTheLast(t *testing.T) {
 		heights = append(heights, q.Height)
 		require.LessOrEqual(t, q.Limit, protocol.MaxPage)
 	})
-	r := fixture.Must(c.Reconnect(n.soon(), shop.Device, ReconnectOptions{MaxNews: 3, Till: true}))
+	r := fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{Lines: 3, Till: true}))
 	require.Equal(t, []any{3, protocol.Amount(2)}, []any{len(r.News), r.News[0].Amount})
-	require.Equal(t, protocol.Names{payer.account(): "Member", other.account(): "Member"}, r.Names)
+	require.Equal(t, protocol.Names{payer.account(): "Member", other.account(): "Member"}, shop.namesIn(r.News))
 	require.Equal(t, []uint64{heights[0], heights[0], n.Height()}, heights)
-	fixture.Must(c.Reconnect(n.soon(), shop.Device, ReconnectOptions{MaxNews: 1e6}))
+	fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{Lines: 1e6}))
 }
 
 func TestNoSignalIsWhatEveryJobSaysWhenThereIsNone(t *testing.T) {
@@ -111,9 +113,11 @@ func TestNoSignalIsWhatEveryJobSaysWhenThereIsNone(t *testing.T) {
 		n.set(silent, all...)
 		c, key := n.client(), shop.Identity().Key
 		for name, job := range map[string]func(context.Context) error{
-			"an order":  func(ctx context.Context) error { return errOf(c.Order(ctx, protocol.Action{}, key)) },
-			"a name":    func(ctx context.Context) error { return c.FetchName(ctx, shop.Device) },
-			"a rival":   func(ctx context.Context) error { return errOf(c.Settle(ctx, shop.Device, true)) },
+			"an order": func(ctx context.Context) error { return errOf(c.Order(ctx, protocol.Action{}, key)) },
+			"a name":   func(ctx context.Context) error { return c.FetchName(ctx, shop.Device) },
+			"a rival": func(ctx context.Context) error {
+				return errOf(c.Exchange(ctx, shop.Device, Plan{Why: Urgent, ReceiptsOnly: true}))
+			},
 			"a balance": func(ctx context.Context) error { return errOf(c.Reader(key).Account(ctx, shop.account())) },
 		} {
 			require.Equal(t, protocol.Unavailable, protocol.CodeOf(job(n.soon())), name)

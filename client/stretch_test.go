@@ -250,7 +250,7 @@ func TestAReceiptThatWasPartlyHandedInGoesOnFromThere(t *testing.T) {
 				}
 				return ctx.Err()
 			}}
-			_, _ = client.New(n.Founding, nodes, client.Options{Patience: n.patience()}).Settle(ctx, shop.Device, true)
+			_, _ = client.New(n.Founding, nodes, client.Options{Patience: n.patience()}).Exchange(ctx, shop.Device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})
 			cut()
 		}
 		shop.expectBalance(20_00)
@@ -361,7 +361,7 @@ func TestAShortReceiptBehindARefusedOneIsDecidedByItsWholeText(t *testing.T) {
 					require.ErrorContains(t, said, "its whole text")
 					require.ErrorContains(t, said, "stewards")
 				}
-				fixture.Must(shop.n.client().Reconnect(shop.n.soon(), shop.Device, client.ReconnectOptions{Till: true})) // it hears of the bar
+				fixture.Must(shop.n.client().Exchange(shop.n.soon(), shop.Device, client.Plan{Till: true})) // it hears of the bar
 				shop.n.Pass(2 * ledgertest.Lifetime)
 			}
 			fixture.WantCode(t, errOf(shop.Receive(whole)), device.AlreadyReceived)

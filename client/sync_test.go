@@ -147,7 +147,7 @@ func TestARefillTakesOneRequestThoughItRenewsAnExpiredGrantOrGivesSomeBack(t *te
 		n.Pass(2 * ledgertest.Lifetime)
 		renewed := phone.sync()
 		phone.rank(protocol.CapDevice, 300)
-		fixture.Must(n.client().Reconnect(n.soon(), phone.Device, ReconnectOptions{Refilled: func(lowered Synced) {
+		fixture.Must(n.client().Exchange(n.soon(), phone.Device, Plan{Refilled: func(lowered Synced) {
 			if _, submits := n.count(); submits != 2 || renewed.Remaining != 1000 || lowered.Status != fixture.Must(phone.Status()) || lowered.Remaining != 300 {
 				t.Errorf("%d requests gave %+v and %+v", submits, renewed, lowered)
 			}
@@ -330,7 +330,7 @@ func TestASyncThatIsCutWhileItGivesBackHasStillSucceeded(t *testing.T) {
 		var refilled Synced
 		ctx, cut := context.WithCancel(t.Context())
 		defer cut()
-		r, _ := n.client().Reconnect(ctx, phone.Device, ReconnectOptions{Refilled: func(s Synced) { refilled = s; cut() }})
+		r, _ := n.client().Exchange(ctx, phone.Device, Plan{Refilled: func(s Synced) { refilled = s; cut() }})
 		require.Equal(t, fixture.Must(phone.Status()), refilled.Status)
 		require.Equal(t, refilled, r.Synced)
 		phone.rank(protocol.CapDevice, 200)

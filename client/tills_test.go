@@ -75,7 +75,7 @@ func TestTwoSyncsAtOnceReportAReceiptAsPaidOnce(t *testing.T) {
 	arrived.Add(len(settled))
 	for i := range settled {
 		c := New(n.Founding, meeting{n, &arrived, new(sync.Once)}, Options{})
-		syncs.Go(func() { settled[i] = fixture.Must(c.Reconnect(t.Context(), shop.Device, ReconnectOptions{})).Settled })
+		syncs.Go(func() { settled[i] = fixture.Must(c.Exchange(t.Context(), shop.Device, Plan{})).Settled })
 	}
 	syncs.Wait()
 	require.Equal(t, 1, len(settled[0].Paid)+len(settled[1].Paid))

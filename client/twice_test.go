@@ -22,7 +22,7 @@ var syncsWithNoNews = map[string]func(counter){
 		require.True(c.n.t, c.visit().Synced.Rush)
 	},
 	"the sync after pay --fetch": func(c counter) {
-		fixture.Must(c.n.client().Refresh(c.n.soon(), c.Device, ReconnectOptions{MaxNews: -1, Till: true}))
+		fixture.Must(c.n.client().Exchange(c.n.soon(), c.Device, Plan{Till: true, Card: true}))
 	},
 	"a sync that loses its signal before it reads": func(c counter) { c.sync() },
 }
@@ -335,7 +335,7 @@ func TestARefreshWithNoOptionsTellsADeviceWhatAnotherHasPaid(t *testing.T) {
 	bill := fixture.Must(device.ParseInvoice(n.Founding.Ledger, fixture.Must(shop.Invoice(1_00))))
 	fixture.Must(phones[0].Pay(bill))
 	for _, c := range phones {
-		fixture.Must(n.client().Refresh(n.soon(), c.Device, ReconnectOptions{}))
+		fixture.Must(n.client().Exchange(n.soon(), c.Device, Plan{Lines: NewestLines, Card: true}))
 	}
 	fixture.WantCode(t, errOf(phones[1].Pay(bill)), device.AlreadyPaid)
 }

@@ -43,7 +43,7 @@ func TestInARushOneUpdateAtTheSyncsHeightTellsAPayeeEverything(t *testing.T) {
 	early.sync()
 	n.rush()
 	var queries []*protocol.Query
-	r := fixture.Must(n.watched(func(q *protocol.Query) { queries = append(queries, q) }).Reconnect(n.soon(), shop.Device, ReconnectOptions{}))
+	r := fixture.Must(n.watched(func(q *protocol.Query) { queries = append(queries, q) }).Exchange(n.soon(), shop.Device, Plan{}))
 	require.Equal(t, []int{1, 2, 2}, []int{len(queries), len(r.Settled.Paid), r.Settled.Waiting})
 	require.Equal(t, n.Height(), queries[0].Height)
 	require.True(t, slices.IsSortedFunc(queries[0].Spends, func(a, b protocol.SpendID) int { return int(a.Device) - int(b.Device) }))
@@ -66,10 +66,10 @@ func TestAForkToTheSamePayeeIsFoundAmongReceiptsThatArePaid(t *testing.T) {
 	require.Equal(t, cheat.account(), s.Refused[0].From)
 }
 
-func TestAReconnectFollowsAHandoverThatComesAfterItsSync(t *testing.T) {
+func TestAnExchangeFollowsAHandoverThatComesAfterItsSync(t *testing.T) {
 	n := newNetwork(t)
 	shop := n.newMember(0)
-	r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{Refilled: func(Synced) { n.HandOver() }}))
+	r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Refilled: func(Synced) { n.HandOver() }}))
 	require.NotNil(t, r.Account)
 }
 
@@ -85,7 +85,7 @@ func TestHandInsGoInBatchesThatANodeWillRead(t *testing.T) {
 			fixture.Must(shop.Receive(payer.pay(shop, 1)))
 		}
 		batches := 0
-		s := fixture.Must(n.watched(func(q *protocol.Query) { batches += min(len(q.HandIns), 1) }).Settle(n.soon(), shop.Device, false))
+		s := fixture.Must(n.watched(func(q *protocol.Query) { batches += min(len(q.HandIns), 1) }).Exchange(n.soon(), shop.Device, Plan{ReceiptsOnly: true}))
 		require.Equal(t, []int{c.batches, c.payers, c.payers}, []int{batches, s.HandedIn, len(s.Paid)}, name)
 	}
 }
@@ -113,7 +113,7 @@ func TestOutsideARushAPayeeThatStillWaitsComesBackSoon(t *testing.T) {
 		fixture.Must(payer.Spend(device.Bill{To: payer.account(), Amount: 1}))
 	}
 	fixture.Must(shop.Receive(device.WithoutStretches(payer.pay(shop, 1))))
-	r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{}))
+	r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{}))
 	require.InDelta(t, 15, r.ComeBack.Seconds(), 7.5)
 
 	// That wait was for a gap, so it does not use up the payers' turn in a later rush.
@@ -130,8 +130,10 @@ func TestALostDeviceAsksForNoUpdateAndLearnsWhoPaidIt(t *testing.T) {
 	shop.sync()
 	c := n.watched(func(q *protocol.Query) { require.NotEqual(t, protocol.QueryUpdate, q.Kind) })
 	for _, settle := range []func() Settled{
-		func() Settled { return fixture.Must(c.Settle(n.soon(), shop.Device, false)) },
-		func() Settled { return fixture.Must(c.Reconnect(n.soon(), shop.Device, ReconnectOptions{})).Settled },
+		func() Settled {
+			return fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{ReceiptsOnly: true})).Settled
+		},
+		func() Settled { return fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{})).Settled },
 	} {
 		fixture.Must(shop.Receive(payer.pay(shop, 1)))
 		n.rush() // in which a lost device hands in all the same, since it may not be back
@@ -148,10 +150,10 @@ func TestUpdatesAddUpToTheNewestNewsWithItsNamesAndNeverGoBack(t *testing.T) {
 	fixture.Must(shop.Receive(late.pay(shop, 3)))
 	var heights []uint64
 	c := n.watched(func(q *protocol.Query) { heights = append(heights, q.Height) })
-	r := fixture.Must(c.Reconnect(n.soon(), shop.Device, ReconnectOptions{MaxNews: 2, Till: true}))
+	r := fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{Lines: 2, Till: true}))
 	require.Len(t, r.News, 2)
 	require.Equal(t, []protocol.Amount{3, 2}, []protocol.Amount{r.News[0].Amount, r.News[1].Amount})
-	require.Len(t, r.Names, 2)
+	require.Len(t, shop.namesIn(r.News), 2)
 	require.Equal(t, late.account(), r.Settled.Paid[0].From)
 	require.Equal(t, n.Height(), heights[len(heights)-1], "the last update must count the last sync")
 }
@@ -165,14 +167,14 @@ func TestAnUpdateIsNoOlderThanTheOneBefore(t *testing.T) {
 		n.Heartbeat()
 		asked, answered = append(asked, q.Height), append(answered, n.Height())
 	})
-	fixture.Must(c.Settle(n.soon(), shop.Device, false))
+	fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{ReceiptsOnly: true}))
 	require.Equal(t, answered[0], asked[1])
 }
 
 func TestACallerThatWantsMoreNewsThanAPageGetsAPage(t *testing.T) {
 	n := newNetwork(t)
 	c := n.watched(func(q *protocol.Query) { require.Equal(t, protocol.MaxPage, q.Limit) })
-	fixture.Must(c.Reconnect(n.soon(), n.newMember(0).Device, ReconnectOptions{MaxNews: protocol.MaxPage + 1}))
+	fixture.Must(c.Exchange(n.soon(), n.newMember(0).Device, Plan{Lines: protocol.MaxPage + 1}))
 }
 
 func TestARushThatLeftNothingMissingDoesNotUseUpThePayersTurn(t *testing.T) {
@@ -182,7 +184,7 @@ func TestARushThatLeftNothingMissingDoesNotUseUpThePayersTurn(t *testing.T) {
 	payer.sync()
 	n.rush()
 	require.Len(t, shop.settle(false).Paid, 1)
-	fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{Returning: true}))
+	fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Why: Returning}))
 	n.Pass(2 * time.Hour)
 	fixture.Must(shop.Receive(payer.pay(shop, 1)))
 	n.rush()
@@ -208,7 +210,7 @@ func TestEveryForkIsReportedAndAProofIsKeptIfSignalIsLost(t *testing.T) {
 		loseSignal()
 		return Reply{}, ctx.Err()
 	}}
-	fixture.WantCode(t, errOf(cut.client().Settle(ctx, shop.Device, false)), protocol.Unavailable)
+	fixture.WantCode(t, errOf(cut.client().Exchange(ctx, shop.Device, Plan{ReceiptsOnly: true})), protocol.Unavailable)
 	require.Len(t, fixture.Must(shop.Rivals()), 2)
 	shop.settle(false)
 	require.Empty(t, fixture.Must(shop.Rivals()))

@@ -54,7 +54,7 @@ func TestAForkShownToOnePayeeReachesTheStewards(t *testing.T) {
 		}
 		fixture.WantCode(t, errOf(stall.Receive(twin.pay(stall, 900))), protocol.Forked)
 		stall = stall.backup() // it is on the disk
-		fixture.Must(n.client().Reconnect(n.soon(), stall.Device, client.ReconnectOptions{}))
+		fixture.Must(n.client().Exchange(n.soon(), stall.Device, client.Plan{}))
 		require.Equal(t, protocol.Forked, cheat.barred())
 		stall.expectBalance(1)
 		require.Empty(t, fixture.Must(stall.Rivals()))
@@ -85,7 +85,7 @@ func TestIncomeThatIsHandedInPaysWaitingSpendsInTheSameReconnect(t *testing.T) {
 	stall, payer, phone := n.newMember(0), n.newMember(1000), n.outrun()
 	phone.pay(stall, 600)
 	fixture.Must(phone.Receive(payer.pay(phone, 700)))
-	r := fixture.Must(n.client().Reconnect(n.soon(), phone.Device, client.ReconnectOptions{}))
+	r := fixture.Must(n.client().Exchange(n.soon(), phone.Device, client.Plan{}))
 	require.Len(t, r.Settled.Paid, 1)
 	stall.expectBalance(600)
 }

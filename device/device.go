@@ -147,7 +147,7 @@ func (d *Device) do(operation func() error) error {
 	}
 	if refusal == nil {
 		d.moveNames()
-		d.noteVersion()
+		d.followTable()
 	}
 	return refusal
 }
@@ -236,6 +236,9 @@ func (d *Device) Roster() *protocol.Roster {
 
 // Learn keeps the handovers that roster has and the device lacks.
 func (d *Device) Learn(roster *protocol.Roster) error {
+	if roster.Epoch() <= d.Roster().Epoch() {
+		return nil
+	}
 	return d.do(func() error { return d.follow(roster.HandoversSince(d.roster.Epoch())) })
 }
 

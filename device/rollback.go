@@ -137,14 +137,13 @@ func (d *Device) Height(roster *protocol.Roster) (uint64, error) {
 	})
 }
 
-// Saw notes the height of an answer that a roster has verified, before anybody is shown it.
-func (d *Device) Saw(roster *protocol.Roster, height uint64) error {
-	return d.do(func() error {
-		err := d.follow(roster.HandoversSince(d.roster.Epoch()))
-		if err == nil && d.saw(roster.Epoch(), height) {
+// Saw notes the height of a verified answer, before anybody is shown it.
+func (d *Device) Saw(answer protocol.Stamp) error {
+	return d.heed(answer.Epoch, func() error {
+		if d.saw(answer.Epoch, answer.Height) {
 			d.noteCore()
 		}
-		return err
+		return nil
 	})
 }
 

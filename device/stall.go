@@ -120,24 +120,21 @@ func (d *Device) KeepName(card *protocol.NameCard) error {
 	})
 }
 
-// KeepStopped takes in the devices that the committee had stopped by a certified time, and forgets those whose grants have expired.
-func (d *Device) KeepStopped(askedIn uint32, asOf protocol.Time, news protocol.Stopped) error {
-	return d.heed(askedIn, func() error {
-		if d.ownStall().outdated() { // the news is then the whole list
-			d.stall.stopped = nil
-			d.editStall(func(*stall) { d.rewrite = true })
-		}
-		d.hear(asOf)
-		maps.DeleteFunc(d.ownStall().stopped, func(day protocol.Time, _ *protocol.Stopped) bool { return day <= asOf })
-		if len(news.Barred)+len(news.Lost) > 0 {
-			const oneDay = protocol.Time(24 * time.Hour / time.Millisecond)
-			day := (d.roster.LastExpiry(asOf)/oneDay + 1) * oneDay
-			d.editStall(func(s *stall) { s.Heard = max(s.Heard, asOf) })
-			d.stall.addStopped(day, &news)
-			d.unsaved = appendStopped(d.unsaved, day, &news)
-		}
-		return nil
-	})
+// keepStopped takes in the devices that the committee had stopped by a certified time, and forgets those whose grants have expired.
+func (d *Device) keepStopped(asOf protocol.Time, news protocol.Stopped) {
+	if d.ownStall().outdated() { // the news is then the whole list
+		d.stall.stopped = nil
+		d.editStall(func(*stall) { d.rewrite = true })
+	}
+	d.hear(asOf)
+	maps.DeleteFunc(d.ownStall().stopped, func(day protocol.Time, _ *protocol.Stopped) bool { return day <= asOf })
+	if len(news.Barred)+len(news.Lost) > 0 {
+		const oneDay = protocol.Time(24 * time.Hour / time.Millisecond)
+		day := (d.roster.LastExpiry(asOf)/oneDay + 1) * oneDay
+		d.editStall(func(s *stall) { s.Heard = max(s.Heard, asOf) })
+		d.stall.addStopped(day, &news)
+		d.unsaved = appendStopped(d.unsaved, day, &news)
+	}
 }
 
 // outdated reports whether the list of stopped devices is from before an accepted loss. Others may have those numbers now.

@@ -26,6 +26,7 @@ type state struct {
 	namesMoved bool    // the table has some of the answers
 	// tableVersion is the table's Version as the record has it, and reached as this program last saw it.
 	tableVersion, reached uint64
+	recorded              uint64    // the table has taken in the log up to here, during this operation
 	old                   *version1 // nil once it is upgraded
 
 	unsaved    []byte // the record that the operation under way will write

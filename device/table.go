@@ -102,13 +102,18 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 	return err
 }
 
-// noteVersion is the last step of an operation. That has succeeded without it, so it may fail unnoticed.
-func (d *Device) noteVersion() {
-	if d.reached > d.tableVersion {
+// followTable is the last step of an operation. It notes how far the table has got, and drops from the
+// log what that has taken in. The operation has succeeded without it, so it may fail unnoticed.
+func (d *Device) followTable() {
+	base := d.log.base.Seq
+	if d.trim(d.recorded); d.log.base.Seq > base {
+		d.noteCore()
+	}
+	if d.recorded = 0; d.reached > d.tableVersion {
 		d.tableVersion = d.reached
 		d.unsaved = d.appendVersion(d.unsaved)
-		_ = d.save()
 	}
+	_ = d.save()
 }
 
 func (s *state) appendVersion(b []byte) []byte {
@@ -155,31 +160,4 @@ func (d *Device) LastHeard() (sales.Heard, error) { return FromTable(d, (*sales.
 // Statement says how much of the account's statement the device has.
 func (d *Device) Statement() (sales.Statement, error) {
 	return FromTable(d, func(t *sales.Table) sales.Statement { return t.Statement })
-}
-
-// Keep is Table for what the committee has said of the account. It first takes the device's turns from a view,
-// unless that is nil, and afterwards drops from the log what the table has taken in.
-func (d *Device) Keep(view *protocol.AccountView, work func(*sales.Table)) error {
-	return d.do(func() error {
-		if view != nil {
-			d.keepTurns(view)
-		}
-		var recorded uint64
-		err := d.edit(func(t *sales.Table) error {
-			work(t)
-			recorded = t.Recorded
-			return nil
-		})
-		if base := d.log.base.Seq; err == nil {
-			if d.trim(recorded); d.log.base.Seq > base {
-				d.noteCore()
-			}
-		}
-		return err
-	})
-}
-
-// KeepAccount keeps a view of the account that the device has read between syncs.
-func (d *Device) KeepAccount(view *protocol.AccountView) error {
-	return d.Keep(view, func(t *sales.Table) { t.Hear(view, func(*sales.Heard) {}) })
 }

@@ -235,7 +235,7 @@ func (w *world) runFrozen(binary string, port int) {
 	}})
 	defer transport.Close()
 	c := client.New(d.Roster(), transport, client.Options{})
-	synced, err := c.Reconnect(ctx, d, client.ReconnectOptions{HandIn: true})
+	synced, err := c.Exchange(ctx, d, client.Plan{Why: client.Urgent})
 	w.check(err)
 	w.equal("spends confirmed, and refilled", fmt.Sprint(synced.Synced.Confirmed, synced.Synced.Remaining > 0), "3 true")
 	view, err := c.Reader(d.Identity().Key).Account(ctx, account)

@@ -246,7 +246,7 @@ func (l *load) round(c *client.Client, i int) error {
 	ctx, cancel := context.WithTimeout(l.Context(), syncTimeout)
 	defer cancel()
 	d, payee, began := l.devices[i], l.devices[(i+1)%len(l.devices)], time.Now()
-	r, err := c.Reconnect(ctx, d, client.ReconnectOptions{})
+	r, err := c.Exchange(ctx, d, client.Plan{})
 	if l.longest[i] = max(l.longest[i], time.Since(began)); err != nil || r.Synced.Refusal != protocol.OK {
 		return fmt.Errorf("the sync failed: %v, refusal %q", err, r.Synced.Refusal)
 	}

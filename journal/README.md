@@ -19,6 +19,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Giving back](giving-back.md) | A device gives credit back only straight after a certified answer, and never as an entry of its log. An expired grant is renewed, not surrendered. |
 | [The ordered store](ordered-store.md) | A browser keeps a tree of encrypted pages, and a folder keeps a bbolt file. The wallet's screens only ask and show. |
 | [The table of sales](table-of-sales.md) | A device stores facts in one indexed table, and one pure function judges them. |
+| [A sync as one exchange](one-exchange.md) | The exchange plans requests and applies answers, and has no network or clock of its own. |
 | [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, and a bill's reference says what is due. A release ended with its claim window, which [lost payments](bugs/420-late-spend-never-paid.md). |
 | [Dues](dues.md) | Dues fall due as two running sums, and are collected at a sync or by a slow round. Closing is a suspension with no limit. |
 | [Caps](caps.md) | Escrow and the last day's spends together stay within the cap. |

@@ -54,7 +54,6 @@ We also wanted fewer lines, and have a third more. About 1,400 are the ordered s
 
 ## What is left
 
-- `Client.Refresh` keeps the news in a second transaction, after `Settle` has applied the receipts' fates. One exchange could do both.
 - The fates of the device's own payments, and its list of stopped devices, are still in its record, and `doubtThePast` rewrites them after a loss.
 - Package `device` repeats the names of the table's states and codes as aliases.
 - `lab/story` and the markets use `Light` devices, which keep no statement. Only the random stories in `member` and the browser's storm cover the table with one.

@@ -53,10 +53,10 @@ func (a Account) edit(work func(*sales.Table)) error {
 // oldPages bounds how long one Sync spends on the history from before the device's first.
 const oldPages = 5
 
-// Sync is all that needs signal: Refresh, and then Fill until the device has all that has happened since its last sync.
-func (a Account) Sync(ctx context.Context, c *client.Client, o client.ReconnectOptions) (client.Reconnected, error) {
-	r, err := a.Refresh(ctx, c, o)
-	for old := 0; err == nil && old < oldPages && r.MaxNews > 0 && r.Account != nil && r.Quiet; {
+// Sync is all that needs signal: it carries out a plan, such as client.PlanSync makes, and then fetches lines until the device has all that has happened since its last sync.
+func (a Account) Sync(ctx context.Context, c *client.Client, plan client.Plan) (client.Exchanged, error) {
+	r, err := c.Exchange(ctx, a.Device, plan)
+	for old := 0; err == nil && old < oldPages && r.Lines > 0 && r.Account != nil && r.Quiet; {
 		known, unread := a.Device.Statement()
 		if unread != nil || !known.Lacks() {
 			return r, unread
@@ -68,14 +68,4 @@ func (a Account) Sync(ctx context.Context, c *client.Client, o client.ReconnectO
 		r.Bills = append(r.Bills, paid...)
 	}
 	return r, err
-}
-
-// Refresh hands over the log, gets a refill, settles receipts, and reads the account and its newest lines.
-// It is for a caller that shows that at once, and calls Client.Fill afterwards while the Summary Lacks.
-func (a Account) Refresh(ctx context.Context, c *client.Client, o client.ReconnectOptions) (client.Reconnected, error) {
-	_ = a.edit(func(t *sales.Table) { // no refill fails for want of it
-		// A new member may open a stall before the next sync, so every device counts as a till unless its history shows only payments out.
-		o.Till = o.Till || t.Top == 0 || t.HasSold
-	})
-	return c.Refresh(ctx, a.Device, o)
 }

@@ -43,8 +43,8 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 		_, err = p.Receipt(w.receipts[s[2]].Payment.Seq)
 
 	case "syncs":
-		var r client.Reconnected
-		r, err = p.Sync(w.Context(), w.client(), client.ReconnectOptions{MaxNews: 100, HandIn: true})
+		var r client.Exchanged
+		r, err = p.Sync(w.Context(), w.client(), client.Plan{Lines: 100, Why: client.Urgent})
 		for _, r := range slices.Concat(r.Settled.Paid, r.Settled.Refused) {
 			say(r.Progress, r.Amount, r.Why)
 		}

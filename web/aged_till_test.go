@@ -75,7 +75,7 @@ func ageTill(b *testing.B, days int) *agedTill {
 	}
 	tips := make([]uint64, 3*membership)
 	for sync := range days * syncsADay {
-		fixture.Must(link.Refresh(b.Context(), till, client.ReconnectOptions{Till: true, Read: true}))
+		fixture.Must(link.Exchange(b.Context(), till, client.Plan{Lines: client.NewestLines, Card: true}))
 		behind.Add(-int64(24 * time.Hour / syncsADay))
 		t.ledger.Heartbeat()
 		require.NoError(b, till.Keep(nil, func(table *sales.Table) { t.trade(table, *pattern, tips) }))
@@ -87,7 +87,7 @@ func ageTill(b *testing.B, days int) *agedTill {
 			t.sizes = append(t.sizes, size)
 		}
 	}
-	fixture.Must(link.Refresh(b.Context(), till, client.ReconnectOptions{Till: true, Read: true}))
+	fixture.Must(link.Exchange(b.Context(), till, client.Plan{Lines: client.NewestLines, Card: true}))
 	return t
 }
 

@@ -30,7 +30,7 @@ func TestLong_TheMemberAndTheStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	require.NoError(t, backup.Surrender())
 	fixture.Must(c.Client.Submit(t.Context(), fixture.Must(backup.Report()).Command))
 	ada.carry("400.00")
-	fixture.Must(c.Client.Reconnect(t.Context(), till, client.ReconnectOptions{HandIn: true}))
+	fixture.Must(c.Client.Exchange(t.Context(), till, client.Plan{Why: client.Urgent}))
 
 	ada.reopen()
 	ada.See("People you paid are still waiting for 35.00")
@@ -48,14 +48,14 @@ func TestLong_TheMemberAndTheStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	// Once the tablet is lost, free credit is not enough. Stewards who have only the console can still get the mill paid.
 	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: ada.key.Account, Device: tablet.Identity().Device})
 	c.Order(protocol.Action{Kind: protocol.SetLimit, Account: ada.key.Account, Amount: 500_00})
-	require.Empty(t, fixture.Must(c.Client.Settle(t.Context(), till, true)).Paid)
+	require.Empty(t, fixture.Must(c.Client.Exchange(t.Context(), till, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Paid)
 	d.Press("Ada Thorne")
 	d.Type("Amount to let through", "35")
 	d.See("The first that waits is number 1.")
 	d.Type("Starting with payment number", "1")
 	d.Press("Honour")
 	d.carryOut("pay up to 35.00 of the payments that wait")
-	require.Len(t, fixture.Must(c.Client.Settle(t.Context(), till, true)).Paid, 1)
+	require.Len(t, fixture.Must(c.Client.Exchange(t.Context(), till, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Paid, 1)
 }
 
 // suppose has the screens show a state, whatever the wallet's program says from now on.

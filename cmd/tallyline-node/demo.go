@@ -57,7 +57,7 @@ func demo(ctx context.Context, committee *local.Committee, c *client.Client) (ac
 	}
 	// The grants come last, because a payee doubts a receipt whose grant is older than its own account.
 	for _, d := range devices {
-		if _, err := c.Refresh(ctx, d, client.ReconnectOptions{MaxNews: client.NewestLines}); err != nil {
+		if _, err := c.Exchange(ctx, d, client.PlanSync(d, client.Routine)); err != nil {
 			return nil, fmt.Errorf("syncing a demo device: %w", err)
 		}
 	}

@@ -14,9 +14,9 @@ import (
 )
 
 // refresh syncs the session's device, and keeps what it hears of the account in the device's folder.
-func (s *session) refresh(o client.ReconnectOptions) (client.Reconnected, error) {
-	o.Till = true
-	r, err := member.Account{Device: s.device}.Sync(s.ctx, s.Client, o)
+func (s *session) refresh(why client.Reason, keeps *client.Appointment) (client.Exchanged, error) {
+	plan := client.Plan{Why: why, Keeps: keeps, Lines: recentPayments, Till: true, Card: true}
+	r, err := member.Account{Device: s.device}.Sync(s.ctx, s.Client, plan)
 	if err != nil && r.Account != nil {
 		slog.Warn("the device synced, but its history may not be up to date", "error", err)
 	}

@@ -40,7 +40,7 @@ func tillWithATable(t *testing.T) (dir string, payHalf func(request string) stri
 		return fixture.Must(payer.Pay(bill)).Receipt
 	}
 	fixture.Must(till.Receive(payHalf(fixture.Must(till.Invoice(10_00)))))
-	require.Len(t, fixture.Must(nodes.Settle(t.Context(), till, true)).Paid, 1)
+	require.Len(t, fixture.Must(nodes.Exchange(t.Context(), till, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Paid, 1)
 	c.Pass(2 * ledgertest.Lifetime)
 	require.FileExists(t, filepath.Join(dir, folder.TableName))
 	return dir, payHalf

@@ -205,7 +205,7 @@ func (p *payer) fetchAndSave(d *device.Device, name device.Name, bill member.Dra
 			return nil, err
 		}
 		// The usual sync puts the grant back to its usual size. Its failure is not the payment's.
-		if r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments}); err == nil {
+		if r, err := s.refresh(client.Routine, nil); err == nil {
 			saved.Remaining = r.Synced.Remaining
 		}
 		return nil, problemOf(d, saved.Seq)

@@ -51,7 +51,11 @@ func syncCommand() *cobra.Command {
 				return nil, err
 			}
 		}
-		r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments, HandIn: *handIn})
+		why := client.Routine
+		if *handIn {
+			why = client.Urgent
+		}
+		r, err := s.refresh(why, nil)
 		for *wait && err == nil && r.Synced.Rush && r.Appointment != nil {
 			if r, err = s.comeBack(r); err != nil {
 				return nil, fmt.Errorf("the device synced, but could not come back for its receipts: %w", err)
@@ -81,13 +85,13 @@ func syncCommand() *cobra.Command {
 }
 
 // comeBack keeps a sync's appointment, and returns what the two have learnt between them.
-func (s *session) comeBack(last client.Reconnected) (client.Reconnected, error) {
+func (s *session) comeBack(last client.Exchanged) (client.Exchanged, error) {
 	s.watchdog.Stop()
 	if err := s.Await(client.WithProgress(s.ctx, func() {}), last.Appointment); err != nil {
 		return last, err
 	}
 	s.progressed()
-	r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments, Keeps: last.Appointment})
+	r, err := s.refresh(client.Returning, last.Appointment)
 	r.Settled.Paid, r.Settled.Refused = append(last.Settled.Paid, r.Settled.Paid...), append(last.Settled.Refused, r.Settled.Refused...)
 	r.Settled.HandedIn += last.Settled.HandedIn
 	return r, err

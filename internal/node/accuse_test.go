@@ -27,7 +27,7 @@ func TestTwoLiarsWhoAreAskedFirstCannotHideAForkThatAPayeeHandsIn(t *testing.T) 
 	fixture.Must(c.client.Sync(c.ctx, original, 0))
 
 	inOrder := client.Options{Random: func(below int64) int64 { return below - 1 }}
-	settled, err := client.New(c.Roster, c.transport, inOrder).Settle(c.ctx, shop.device, true)
+	settled, err := client.New(c.Roster, c.transport, inOrder).Exchange(c.ctx, shop.device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})
 	require.NoError(t, err)
 	require.Len(t, settled.Refused, 1)
 	proof, err := c.client.Reader(c.Steward).Proof(c.ctx, cheat.Device)

@@ -62,7 +62,7 @@ func TestReplayingSyncsThatAHandInOutranDoesNotUseUpTheDevicesShare(t *testing.T
 		kept = append(kept, fixture.Must(m.device.Ask(0)).Command)
 	}
 	fixture.Must(shop.device.Receive(fixture.Must(m.device.Pay(device.Bill{To: shop.Account, Amount: 1})).Receipt))
-	require.Len(t, fixture.Must(c.client.Settle(c.ctx, shop.device, true)).Paid, 1)
+	require.Len(t, fixture.Must(c.client.Exchange(c.ctx, shop.device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Paid, 1)
 
 	c.replay(0, kept...)
 	_, err := c.submit(0, fixture.Must(m.device.Ask(0)).Command)
@@ -104,7 +104,7 @@ func TestACheatsOwnReceiptsDoNotKeepItsForkOut(t *testing.T) {
 	_, err := c.submit(0, fixture.Must(shop.device.HandIn(fixture.Must(shop.device.Unsettled())[0])))
 	require.NoError(t, err)
 	require.Equal(t, protocol.Forked, fixture.Must(c.client.Reader(c.Steward).Account(c.ctx, cheat.Account)).Devices[0].Barred)
-	r := fixture.Must(c.client.Reconnect(c.ctx, shop.device, client.ReconnectOptions{}))
+	r := fixture.Must(c.client.Exchange(c.ctx, shop.device, client.Plan{}))
 	require.Len(t, r.Settled.Refused, 1)
 }
 

@@ -91,7 +91,7 @@ func reconnectDuring(t *testing.T, prepare func(c *committee) (attack func(ctx c
 			group.Go(func() {
 				transport := dial.New(dial.Options{})
 				defer transport.Close()
-				r, err := client.New(c.client.Roster(), transport, client.Options{}).Reconnect(ctx, m.device, client.ReconnectOptions{})
+				r, err := client.New(c.client.Roster(), transport, client.Options{}).Exchange(ctx, m.device, client.Plan{})
 				if r.Refilled {
 					refilled.Add(1)
 				}

@@ -93,7 +93,7 @@ func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
 	own := client.New(c.Roster, transport, client.Options{
 		Patience: patience, First: c.Roster.Charter.Nodes[0], Confirmed: func([]byte, *protocol.Confirmation) { commands.Add(1) },
 	})
-	var first client.Reconnected
+	var first client.Exchanged
 	for first.Appointment == nil { // On a busy machine, the rush may be over before the shop has synced.
 		fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
 		for _, m := range payers {
@@ -104,12 +104,12 @@ func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
 		time.Sleep(2 * time.Second) // An account adds to a rush only so often.
 		require.NoError(t, shop.sync(c.ctx))
 		syncAll(payers)
-		first = fixture.Must(own.Reconnect(c.ctx, shop.device, client.ReconnectOptions{Returning: true}))
+		first = fixture.Must(own.Exchange(c.ctx, shop.device, client.Plan{Why: client.Returning}))
 	}
 	commands.Store(0)
 	require.NoError(t, late.sync(c.ctx))
 	require.NoError(t, own.Await(c.ctx, first.Appointment))
-	last := fixture.Must(own.Reconnect(c.ctx, shop.device, client.ReconnectOptions{Keeps: first.Appointment, MaxNews: 1}))
+	last := fixture.Must(own.Exchange(c.ctx, shop.device, client.Plan{Keeps: first.Appointment, Lines: 1}))
 	require.Equal(t, []any{false, 1, 1}, []any{last.Synced.Rush, len(last.Settled.Paid), len(last.News)})
 	require.Equal(t, []int64{1, 0}, []int64{dials.Load(), commands.Load()})
 	require.Less(t, last.Account.Time.Std().Sub(late.client.Newest().Time.Std()), 25*time.Second, "it waited for a heartbeat")

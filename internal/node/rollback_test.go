@@ -75,7 +75,7 @@ func TestLong_TheFirstDeviceToReturnStopsARolledBackCommittee(t *testing.T) {
 			for range moreBlocks {
 				require.NoError(t, shop.sync(c.ctx))
 			}
-			require.Equal(t, 2, fixture.Must(c.fresh().Settle(c.ctx, shop.device, true)).Waiting)
+			require.Equal(t, 2, fixture.Must(c.fresh().Exchange(c.ctx, shop.device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Waiting)
 			require.Zero(t, c.barred())
 
 			fixture.WantCode(t, refilled.sync(c.ctx), protocol.RolledBack)
@@ -89,7 +89,7 @@ func TestLong_TheFirstDeviceToReturnStopsARolledBackCommittee(t *testing.T) {
 			c.awaitEpoch(1, 0, 1, 2, 3)
 			require.NoError(t, refilled.sync(c.ctx))
 			fixture.WantCode(t, forgetful.sync(c.ctx), device.Stranded)
-			require.Len(t, fixture.Must(c.fresh().Settle(c.ctx, shop.device, true)).Paid, 1)
+			require.Len(t, fixture.Must(c.fresh().Exchange(c.ctx, shop.device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Paid, 1)
 			require.Zero(t, c.barred())
 		})
 	}

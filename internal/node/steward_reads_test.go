@@ -94,7 +94,7 @@ func TestLong_OneStewardsReadsCannotShutDevicesOut(t *testing.T) {
 	brief, cancel := context.WithTimeout(c.ctx, 30*time.Second)
 	defer cancel()
 	start = time.Now()
-	_, err := c.client.Settle(brief, shop.device, true)
+	_, err := c.client.Exchange(brief, shop.device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})
 	t.Logf("settling one receipt: %v after %v", err, time.Since(start))
 	stop()
 	group.Wait()

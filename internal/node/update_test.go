@@ -103,6 +103,6 @@ func TestALostDeviceGetsNoUpdateAndStillSettlesItsReceipts(t *testing.T) {
 	q := protocol.Query{Kind: protocol.QueryUpdate, Account: shop.Account, Height: c.client.Newest().Height}
 	_, err := c.client.Reader(shop.Key).From(0).Read(c.ctx, q)
 	fixture.WantCode(t, err, protocol.NotAllowed)
-	r := fixture.Must(c.client.Reconnect(c.ctx, shop.device, client.ReconnectOptions{MaxNews: 5}))
+	r := fixture.Must(c.client.Exchange(c.ctx, shop.device, client.Plan{Lines: 5}))
 	require.Equal(t, []any{1, 0, true}, []any{len(r.Settled.Paid), len(r.News), r.Account == nil})
 }

@@ -255,7 +255,7 @@ func (a *actor) reconnect(ctx context.Context, c *client.Client, d *phone.Phone,
 	})
 	a.settled(e.step.Event, r.Settled)
 	if r.Account != nil {
-		a.record.Read(r.Account, r.News, r.Since, r.MaxNews)
+		a.record.Read(r.Account, r.News, r.Since, r.Lines)
 	}
 	if had := before.Waiting - len(r.Settled.Paid) - len(r.Settled.Refused); err == nil && had > 0 && !e.informed.IsZero() {
 		a.sampleWaiting(d, had)

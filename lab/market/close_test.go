@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
@@ -104,7 +105,7 @@ func TestAClaimThatTheMarketOrdersTwiceIsMetOnce(t *testing.T) {
 		payer.payAndShow(twin, till, device.Bill{To: till.member.account, Amount: 20})
 		fixture.Must(payer.device.Spend(device.Bill{To: payer.member.account, Amount: 1}))
 		fixture.Must(payer.client.Sync(ctx, payer.device, 0))
-		require.Len(t, fixture.Must(till.client.Settle(ctx, till.device, true)).Refused, 1)
+		require.Len(t, fixture.Must(till.client.Exchange(ctx, till.device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Refused, 1)
 
 		m.makeGood(ctx, m.random(0, 255))
 		payee := till.member.account

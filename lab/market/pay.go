@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/lab/check"
 	"ferrowmere.coop/tallyline/protocol"
@@ -153,7 +154,11 @@ func (t *trader) payTwice() {
 
 // settle follows up the device's receipts, and records what it now believes of each.
 func (t *trader) settle(ctx context.Context, now bool) error {
-	settled, err := t.client.Settle(ctx, t.device, now)
+	plan := client.Plan{ReceiptsOnly: true}
+	if now {
+		plan.Why = client.Urgent
+	}
+	settled, err := t.client.Exchange(ctx, t.device, plan)
 	kept, keptErr := t.device.Receipts()
 	t.insist(keptErr)
 	t.note("settlings", func() {

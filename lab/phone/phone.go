@@ -8,7 +8,6 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -83,7 +82,7 @@ func (p *Phone) EntryBytes(first uint64) (bytes, entries int, _ error) {
 	return bytes, entries, err
 }
 
-// A Wish says why a sync is made, and whom to tell of its progress. See client.ReconnectOptions.
+// A Wish says why a sync is made, and whom to tell of its progress. See client.Plan.
 type Wish struct {
 	HandIn, Returning bool
 	Keeps             *client.Appointment
@@ -93,20 +92,22 @@ type Wish struct {
 
 // Synced is what a sync brought.
 type Synced struct {
-	client.Reconnected
-	Since uint64 // the height above which News was asked for
-	Fills bool   // a wallet would now call Fill, with a new client
+	client.Exchanged
+	Fills bool // a wallet would now call Fill, with a new client
 }
 
 // Sync does all that a wallet does with signal.
 func (p *Phone) Sync(ctx context.Context, c *client.Client, wish Wish) (s Synced, err error) {
-	heard, _ := p.LastHeard() // no sync fails for want of it
-	known, _ := p.Statement()
-	s.Since = known.Top
-	s.Reconnected, err = member.Account{Device: p.Device}.Refresh(ctx, c, client.ReconnectOptions{
-		MaxNews: client.NewestLines, HandIn: wish.HandIn, Read: heard.Account == nil, Returning: wish.Returning, Keeps: wish.Keeps,
-		Refilled: wish.Refilled, Informed: wish.Informed,
-	})
+	why := client.Routine
+	if wish.HandIn {
+		why = client.Urgent
+	} else if wish.Returning {
+		why = client.Returning
+	}
+	plan := client.PlanSync(p.Device, why)
+	plan.Keeps, plan.Refilled, plan.Informed = wish.Keeps, wish.Refilled, wish.Informed
+	known, _ := p.Statement() // no sync fails for want of it
+	s.Exchanged, err = c.Exchange(ctx, p.Device, plan)
 	s.Fills = err == nil && known.Lacks() && s.Quiet
 	return s, err
 }

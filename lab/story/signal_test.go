@@ -198,7 +198,7 @@ func (w *world) visit(h *handset, t trip) visit {
 	return v
 }
 
-func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) {
+func (w *world) travel(h *handset, t trip) (v visit, learnt client.Exchanged) {
 	ctx, hangUp := context.WithTimeout(context.Background(), time.Hour)
 	l := &link{world: w, trip: t, hangUp: hangUp}
 	v = visit{before: h.seen, saved: len(h.entries), wilful: t.errand == surrender || t.errand == retire}
@@ -222,7 +222,16 @@ func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) 
 		refilled := func(s client.Synced) {
 			v.synced, v.refusal, v.onlyCut = true, string(s.Refusal), l.verdict == protocol.CapReached
 		}
-		learnt, v.err = c.Reconnect(ctx, h.real, client.ReconnectOptions{Want: protocol.Amount(t.want), HandIn: t.handIn, Refilled: refilled})
+		plan := client.Plan{Refilled: refilled}
+		if t.handIn {
+			plan.Why = client.Urgent
+		}
+		if t.want != 0 {
+			v.err = h.real.SetWant(protocol.Amount(t.want))
+		}
+		if v.err == nil {
+			learnt, v.err = c.Exchange(ctx, h.real, plan)
+		}
 		v.onlyCut = v.onlyCut && (l.verdict != protocol.OK && !l.granted || h.disk.failed)
 	}
 	hangUp()

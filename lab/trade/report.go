@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -124,7 +125,7 @@ func (w *world) audit(ctx context.Context) {
 	}
 	for _, m := range w.members {
 		for _, p := range m.ever {
-			settled, err := w.client.Settle(ctx, p.Device, true)
+			settled, err := w.client.Exchange(ctx, p.Device, client.Plan{Why: client.Urgent, ReceiptsOnly: true})
 			if w.check(err); settled.Waiting+len(settled.Refused) > 0 {
 				w.broke("account %s was not paid for a receipt", m.account)
 			}

@@ -56,7 +56,7 @@ func (w *world) open(ctx context.Context, m *member, p *phone) {
 		m.main = p
 		w.committee.Order(protocol.Action{Kind: protocol.SetMain, Account: m.account, Device: p.Identity().Device})
 	}
-	r, err := w.client.Reconnect(ctx, p.Device, client.ReconnectOptions{})
+	r, err := w.client.Exchange(ctx, p.Device, client.Plan{})
 	w.check(err)
 	p.traded = r.Settled.Waiting > 0
 	w.Syncs++

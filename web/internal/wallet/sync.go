@@ -10,18 +10,30 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A SyncWish says why a sync is made, which matters in a rush. See client.ReconnectOptions.
+// A SyncWish says why a sync is made, which matters in a rush. See client.Reason.
 type SyncWish struct {
 	HandIn, Read, Returning bool
 
 	keeps *client.Appointment
 }
 
+func (w SyncWish) reason() client.Reason {
+	switch {
+	case w.HandIn:
+		return client.Urgent
+	case w.Read:
+		return client.ForNews
+	case w.Returning:
+		return client.Returning
+	}
+	return client.Routine
+}
+
 // Synced says whether the device got less than it asked for, and what the page should do next.
 type Synced struct {
 	Short     bool   `json:"short"`
 	ComesBack bool   `json:"comesBack"` // call AwaitReturn, for the receipts that are unsettled
-	Quiet     bool   `json:"quiet"`     // see client.Reconnected
+	Quiet     bool   `json:"quiet"`     // see client.Exchanged
 	Near      string `json:"near"`      // for Config.Near, next time
 }
 
@@ -50,11 +62,11 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 }
 
 // refresh syncs the device, and keeps what it hears of the account.
-func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (client.Reconnected, error) {
-	heard, _ := w.device.LastHeard() // no sync fails for want of it
-	o := client.ReconnectOptions{HandIn: wish.HandIn, Read: wish.Read || heard.Account == nil, Returning: wish.Returning, Keeps: wish.keeps}
+func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (client.Exchanged, error) {
+	plan := client.PlanSync(w.device, wish.reason())
+	plan.Keeps = wish.keeps
 	strangers := w.strangers()
-	r, err := w.own.Refresh(ctx, c, o)
+	r, err := c.Exchange(ctx, w.device, plan)
 	if r.Refilled && len(strangers) > 0 { // it has now heard of any loss
 		err = cmp.Or(err, w.notebook.Set(func(b *notebook) { b.Strangers = nil }))
 	}

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Reason says why a device syncs, which decides what it may put off in a rush.
+type Reason uint8
+
+const (
+	Routine   Reason = iota // signal has come, or a sync is due
+	Returning               // a timer brings it back for its receipts, so it is patient with a slow node
+	ForNews                 // a member is waiting for news, so it reads even in a rush
+	Urgent                  // signal may be brief, so it also hands in receipts without waiting for their payers
+)
+
+// NewestLines is how many lines of the statement a sync brings.
+const NewestLines = 200
+
+// A Plan says what one exchange is to do. The zero Plan hands over the log, gets a refill, settles receipts and reads the account.
+type Plan struct {
+	Why Reason
+	// Keeps is the last exchange's Appointment, once Await has returned. In a rush the device
+	// then only reads, unless it has something to hand over or its grant should change.
+	Keeps *Appointment
+
+	Lines int  // how many of the statement's newest lines to fetch
+	Till  bool // hear which devices have stopped, even if this one has taken no payment yet
+	Card  bool // fetch the name card that requests carry, if the device lacks it
+	// ReceiptsOnly asks for no refill, and reads the account only for Lines. With none, and nothing to settle, it uses no network.
+	ReceiptsOnly bool
+
+	// Refilled, if set, is called once, as soon as the device's log is confirmed
+	// and it holds a verified grant or knows why not. An exchange that only reads does not call it.
+	Refilled func(Synced)
+	// Informed, if set, is called once, after any Refilled, as soon as the device also knows
+	// its balance and has recorded the fate of each receipt whose payer is confirmed.
+	Informed func()
+}
+
+// PlanSync plans all that a member's device does with signal. It needs no network. If the
+// device's table cannot be read, it plans as for a new device, since no refill may fail for want of that.
+func PlanSync(d *device.Device, why Reason) Plan {
+	p := Plan{Why: max(why, ForNews), Lines: NewestLines, Till: true, Card: true}
+	_ = d.Table(func(t *sales.Table) error {
+		// A new member may open a stall before the next sync, so every device counts as a till unless its history shows only payments out.
+		if p.Till = t.Top == 0 || t.HasSold; t.LastHeard().Account != nil {
+			p.Why = why
+		}
+		return nil
+	})
+	return p
+}
+
+// returns reports whether a timer started the exchange.
+func (p Plan) returns() bool { return p.Why == Returning || p.Keeps != nil }
+
+// Exchanged is what a device learnt while it had signal. The device has already kept it.
+type Exchanged struct {
+	// Refilled says that the log is confirmed and Synced is good, whatever failed afterwards.
+	Refilled bool
+	Synced   Synced
+	Settled
+	Account *protocol.AccountView // nil if it was not read: a lost device may not, and in a rush there may be only Synced.Balance
+	News    []protocol.Line       // newest first
+	Lines   int                   // how many were asked for, which in a rush may be none,
+	Since   uint64                // above this height
+	Bills   []sales.PaidBill      // the device's requests that News shows to be paid
+	// ComeBack is how long to wait before coming back for the receipts that are
+	// still unsettled, or 0 if there are none. It is already spread at random.
+	ComeBack time.Duration
+	// Appointment is nil if ComeBack is 0. A caller that keeps its signal gives it to Await, in place of waiting so long.
+	Appointment *Appointment
+	// Quiet says that nothing waits and the device is not one of a crowd, so this is a good time to Fill its history.
+	Quiet bool
+}
+
+// Exchange carries out a plan over the client's transport. With an error, it still returns what the device had learnt by then.
+func (c *Client) Exchange(ctx context.Context, d *device.Device, p Plan) (Exchanged, error) {
+	c.unhurried.Store(p.returns())
+	defer c.unhurried.Store(false)
+	if err := d.Learn(c.Roster()); err != nil {
+		return Exchanged{}, err
+	} else if p.Keeps != nil {
+		c.resume(p.Keeps)
+	}
+	x := c.exchange(ctx, d)
+	err := x.run(p)
+	if x.Refilled {
+		x.Appointment, x.ComeBack = c.appoint(x)
+	}
+	return x.Exchanged, err
+}
+
+// Run is Client.Exchange for a caller that does the I/O and keeps the time. It plans each request, has send answer it, and applies
+// the answer to the device. send may be called for several payers' receipts at once. Run makes no Appointment.
+func (p Plan) Run(d *device.Device, now time.Time, send func(Request) Answer) (Exchanged, error) {
+	x := &exchange{device: d, send: send, last: Answer{At: now}}
+	err := x.run(p)
+	return x.Exchanged, err
+}
+
+func (c *Client) exchange(ctx context.Context, d *device.Device) *exchange {
+	return &exchange{device: d, send: func(r Request) Answer { return c.Send(ctx, r) }, last: Answer{At: time.Now()}}
+}
+
+// An exchange is a device's side of one spell of signal. It has no network and no clock: it knows only what answers tell it.
+type exchange struct {
+	Exchanged
+	plan   Plan
+	device *device.Device
+	send   func(Request) Answer
+
+	mu       sync.Mutex    // guards last while receipts are handed in side by side
+	last     Answer        // the latest, which has the time
+	patience time.Duration // for each request, if not 0
+
+	refill  lastRefill
+	untold  bool          // the table has yet to hear what the last refill said of the account
+	rush    bool          // by the latest word
+	crowded bool          // it left its reads until others have been refilled
+	gaveUp  bool          // its read took too long
+	lag     time.Duration // how old the answer was that said that there is a rush
+
+	reading
+	proving  singleflight.Group
+	inOffice atomic.Bool // a new command has been confirmed since the receipts in hand were listed
+}
+
+func (x *exchange) run(p Plan) (err error) {
+	if x.plan = p; p.ReceiptsOnly {
+		return x.settleAlone()
+	}
+	done := false
+	if p.Keeps != nil {
+		done, err = x.lookAgain()
+	}
+	if err == nil && !done {
+		if err = x.getRefill(); err == nil {
+			err = x.follow()
+		}
+	}
+	if !x.Refilled {
+		return err
+	}
+	if x.Synced.Waiting, x.Synced.Rush = x.Waiting, x.rush; x.untold || x.Account == nil {
+		err = cmp.Or(err, x.device.Keep(nil, func(t *sales.Table) { x.tell(t, nil) }))
+	}
+	x.Quiet = err == nil && x.Waiting == 0 && !x.rush && (p.Keeps == nil || !p.Keeps.rush)
+	if err == nil && p.Card && x.Account != nil {
+		_ = x.fetchName() // requests work without it, and the next sync tries again
+	}
+	return err
+}
+
+// ask has one request answered. The device learns of any new committee, even if that has not answered yet.
+func (x *exchange) ask(r Request) (Answer, error) {
+	r.roster, r.key, r.Patience = x.device.Roster(), x.device.Identity().Key, x.patience
+	a := x.send(r)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.last = a
+	return a, cmp.Or(x.device.Learn(cmp.Or(a.Roster, r.roster)), a.Err)
+}
+
+// getRefill hands over the log, and gets a grant or learns why not.
+func (x *exchange) getRefill() error {
+	x.Refilled, x.Account = false, nil
+	began, refilled := x.last.At, func(synced Synced) {
+		if x.Refilled = true; x.plan.Refilled != nil {
+			x.plan.Refilled(synced)
+		}
+	}
+	synced, err := x.sync(0, refilled)
+	if err != nil && protocol.CodeOf(err) != protocol.Unavailable {
+		_ = x.settleAlone() // A device that can no longer sync may still keep receipts, which are the account's money.
+	}
+	if protocol.CodeOf(err) == protocol.NoCredit && x.HandedIn > 0 { // that income may pay its waiting spends
+		synced, err = x.sync(0, refilled)
+	}
+	if x.noteRefill(synced, began); x.Refilled {
+		x.Waiting, x.rush = synced.Waiting, synced.Rush
+	}
+	return err
+}
+
+// FetchName gets the name card that a device's requests carry. It uses the network only
+// for a new device, and once after a change of committee.
+func (c *Client) FetchName(ctx context.Context, d *device.Device) error {
+	return c.exchange(ctx, d).fetchName()
+}
+
+func (x *exchange) fetchName() error {
+	if needed, err := x.device.NeedsName(); err != nil || !needed {
+		return err
+	}
+	a, err := x.ask(Request{Kind: Query, Query: protocol.Query{Kind: protocol.QueryName, Account: x.device.Identity().Account}})
+	if err != nil {
+		return err
+	}
+	return x.device.KeepName(a.Card)
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A RequestKind says what a Request asks of the committee.
+type RequestKind string
+
+const (
+	Offer   RequestKind = "offer"   // confirm a device's sync, and look into any sign that the ledger has lost what it confirmed
+	Report  RequestKind = "report"  // confirm a command, with any verdict
+	HandIn  RequestKind = "hand-in" // give a new verdict on a receipt or an accusation
+	Accuse  RequestKind = "accuse"  // the same, through f+1 nodes, so that an honest one has seen it
+	Query   RequestKind = "query"
+	CatchUp RequestKind = "catch-up" // show a recent certificate, and any handovers
+)
+
+// A Request is one step that an exchange has planned. All that is signed in it has been saved.
+type Request struct {
+	Kind    RequestKind
+	Command []byte
+	Query   protocol.Query
+	// Patience, if not 0, is how long the request may go without progress before it fails with ErrGaveUp.
+	Patience time.Duration
+
+	// The rest is what the device knew when it asked.
+	roster *protocol.Roster
+	key    ed25519.PrivateKey
+	held   *protocol.Certificate // that of its grant, for an Offer
+	least  uint64                // no answer to a Query may be below this height
+}
+
+// An Answer is what came of a Request. All that it says of the ledger has been verified.
+type Answer struct {
+	Err          error
+	Confirmation *protocol.Confirmation // of a command
+	Update       *protocol.Update
+	Card         *protocol.NameCard
+	View         *protocol.View // for any other query,
+	Height       uint64         // as of this height
+
+	Roster  *protocol.Roster // the newest that is known, even with an error
+	Newest  protocol.Outcome
+	Asked   protocol.Time // an estimate of the ledger's time when the request went
+	At      time.Time     // the caller's time when the answer came
+	Crowded bool          // the last node to confirm a command said that refills were waiting
+	Over    bool          // the caller has stopped waiting, so no further request will be answered
+}
+
+// ErrGaveUp says that a request has outlasted its Patience.
+var ErrGaveUp error = protocol.Errorf(protocol.Unavailable, "the committee is too busy to answer now; try again later")
+
+// Send puts one of an exchange's requests to the committee. It does not use the device.
+func (c *Client) Send(parent context.Context, r Request) (a Answer) {
+	ctx := parent
+	if r.Patience > 0 {
+		var giveUp context.CancelFunc
+		ctx, giveUp = Patiently(parent, r.Patience)
+		defer giveUp()
+	}
+	_ = c.learn(r.roster.HandoversSince(0)...)
+	switch a.Asked = c.ledgerTime(); r.Kind {
+	case Offer:
+		f, err := c.Submit(ctx, r.Command)
+		if a.Err = c.checkForRollback(ctx, r.held, f, err); a.Err == nil {
+			a.Confirmation, a.Err = f, cmp.Or(c.checkIfDropped(ctx, r, f, err), err)
+		}
+	case Report:
+		a.Confirmation, a.Err = c.Submit(ctx, r.Command)
+	case HandIn, Accuse:
+		// These are the same bytes each time, and a liar could answer with an old verdict for
+		// ever, so only one from after all that the client has seen will do.
+		if a.Confirmation, a.Err = c.submit(ctx, r.Command, r.Kind == Accuse, new(c.Newest())); a.Err != nil && protocol.CodeOf(a.Err) != protocol.Unavailable {
+			progressed(ctx)
+		}
+	case Query:
+		a.Err = c.query(ctx, r, &a)
+	case CatchUp:
+		_, a.Err = c.Recent(ctx)
+	}
+	if a.Over = parent.Err() != nil; a.Err != nil && ctx.Err() != nil && !a.Over {
+		a.Err = ErrGaveUp
+	}
+	a.Newest, a.Roster, a.Crowded, a.At = c.Newest(), c.Roster(), c.crowded.Load(), time.Now()
+	return a
+}
+
+func (c *Client) query(ctx context.Context, r Request, a *Answer) (err error) {
+	q, reader := r.Query, Reader{client: c, key: r.key, enrolled: r.Query.Kind == protocol.QueryAccount, least: r.roster.Stamp(r.least)}
+	switch q.Kind {
+	case protocol.QueryUpdate:
+		q.Height = max(q.Height, c.Newest().Height)
+		a.Update, err = reader.update(ctx, q)
+	case protocol.QueryName:
+		q.Height = c.Newest().Height
+		a.Card, err = read(ctx, reader, q, (*protocol.Roster).VerifyName)
+	default:
+		a.View, err = reader.readOn(ctx, &q)
+		a.Height = q.Height
+	}
+	return err
+}
