@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -24,9 +26,12 @@ type outage struct {
 	// wait is how the shop's first node ends a wait. The other nodes, and that one if this is nil, are honest.
 	wait  func(context.Context, Wait) (Advice, error)
 	first protocol.Node
-	// frozen says that only a command makes a block, and slow that no read ends.
+	// line is how long the nodes take to wake the shop after the rush.
+	line time.Duration
+	// frozen says that the first node reads as of an old block, and slow that no read ends.
 	frozen, slow        bool
 	waits, reads, syncs int
+	notices             []byte
 	beforeSync          func()
 }
 
@@ -61,7 +66,7 @@ func (o *outage) Submit(ctx context.Context, node protocol.Node, command []byte,
 func (o *outage) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
 	if o.slow {
 		return nil, throttle.Sleep(ctx, never)
-	} else if o.reads++; !o.frozen {
+	} else if o.reads++; !o.frozen || o.waits > 0 && node.Key != o.first.Key {
 		o.catchUp()
 	}
 	return o.network.Read(ctx, node, query)
@@ -73,10 +78,28 @@ func (o *outage) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advic
 	}
 	if wait.For = min(wait.For, LongestCall); o.wait != nil && node.Key == o.first.Key {
 		return o.wait(ctx, wait)
-	} else if left := time.Until(o.ends); left <= wait.For {
+	}
+	o.catchUp()
+	q := fixture.Must(protocol.VerifyQuery(o.Founding.Ledger, wait.Query))
+	if o.Rush() && (clienttest.Nodes{Committee: o.Committee}).IsOver(wait, *q, true) {
+		return Advice{Word: ReadNow, RushFor: time.Second}, nil
+	} else if left := time.Until(o.ends) + o.line; left <= wait.For {
 		return Advice{Word: ReadNow}, throttle.Sleep(ctx, left)
 	}
-	return Advice{Word: NotYet, RushFor: time.Second}, throttle.Sleep(ctx, wait.For)
+	err := throttle.Sleep(ctx, wait.For)
+	return o.advise(NotYet), err
+}
+
+// advise gives a word with the best notices that the nodes have signed. Once they have woken all, those grow old.
+func (o *outage) advise(word Word) Advice {
+	if time.Since(o.ends) < o.line {
+		o.catchUp()
+		o.notices = o.Notices(!o.Rush())
+	}
+	if time.Now().Before(o.ends) {
+		return Advice{Word: word, RushFor: time.Second, Notices: o.notices}
+	}
+	return Advice{Word: word, Notices: o.notices}
 }
 
 func (o *outage) client() *Client { return New(o.Founding, o, Options{Random: o.random}) }
@@ -103,7 +126,7 @@ func TestAPayeeComesBackOnceWhenItsNodeSaysThatTheRushIsOver(t *testing.T) {
 		first := o.visit(nil)
 		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
 		require.Zero(t, time.Since(o.ends))
-		require.LessOrEqual(t, o.reads, 1+9, "one proof of the rush every minute or more")
+		require.Equal(t, []int{1, 12}, []int{o.reads, o.waits}, "waiting takes one call every 50 s, and no read")
 		o.payer.sync()
 		o.gone.sync()
 		r := fixture.Must(o.client().Exchange(n.soon(), o.shop.Device, Plan{Keeps: first.Appointment, Lines: 5}))
@@ -116,24 +139,39 @@ func TestAPayeeComesBackOnceWhenItsNodeSaysThatTheRushIsOver(t *testing.T) {
 }
 
 func TestWhateverOneNodeSaysOfAWaitReceiptsSettleWithinTwoMinutesAndAtLittleCost(t *testing.T) {
+	var o *outage
 	say := func(advice Advice, err error) func(context.Context, Wait) (Advice, error) {
 		return func(context.Context, Wait) (Advice, error) { return advice, err }
 	}
+	// A liar has true notices to show while the rush lasts.
+	show := func(advice Advice, holds bool) func(context.Context, Wait) (Advice, error) {
+		return func(ctx context.Context, wait Wait) (_ Advice, err error) {
+			if holds {
+				err = throttle.Sleep(ctx, wait.For+9*time.Second)
+			}
+			advice.Notices = o.advise(NotYet).Notices
+			return advice, err
+		}
+	}
 	for name, wait := range map[string]func(context.Context, Wait) (Advice, error){
-		"nothing":               func(ctx context.Context, _ Wait) (Advice, error) { return Advice{}, throttle.Sleep(ctx, never) },
-		"not yet, at once":      say(Advice{Word: NotYet}, nil),
-		"there is still a rush": say(Advice{Word: NotYet, RushFor: time.Hour}, nil),
-		"now, at once":          say(Advice{Word: ReadNow}, nil),
-		"stay away for a day":   say(Advice{RushFor: 1000 * time.Hour, StayAway: 24 * time.Hour}, nil),
-		"an unknown word":       say(Advice{Word: 200}, nil),
-		"it hangs up":           say(Advice{}, errors.New("connection reset")),
-		"it is busy":            say(Advice{}, protocol.Busy.Err()),
-		"it is catching up":     say(Advice{}, protocol.Unavailable.Err()),
-		"it is of version 1":    say(Advice{}, protocol.Malformed.Err()),
+		"nothing":                        func(ctx context.Context, _ Wait) (Advice, error) { return Advice{}, throttle.Sleep(ctx, never) },
+		"not yet, late, with notices":    show(Advice{Word: NotYet, RushFor: time.Hour}, true),
+		"not yet, at once, with notices": show(Advice{Word: NotYet}, false),
+		"stay away, with notices":        show(Advice{RushFor: time.Hour, StayAway: time.Hour}, false),
+		"stay away, late, with notices":  show(Advice{RushFor: time.Hour, StayAway: time.Hour}, true),
+		"not yet, at once":               say(Advice{Word: NotYet}, nil),
+		"there is still a rush":          say(Advice{Word: NotYet, RushFor: time.Hour}, nil),
+		"now, at once":                   say(Advice{Word: ReadNow}, nil),
+		"stay away for a day":            say(Advice{RushFor: 1000 * time.Hour, StayAway: 24 * time.Hour}, nil),
+		"an unknown word":                say(Advice{Word: 200}, nil),
+		"it hangs up":                    say(Advice{}, errors.New("connection reset")),
+		"it is busy":                     say(Advice{}, protocol.Busy.Err()),
+		"it is catching up":              say(Advice{}, protocol.Unavailable.Err()),
+		"it is of version 1":             say(Advice{}, protocol.Malformed.Err()),
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
-				o := newOutage(n, 4*time.Minute)
+				o = newOutage(n, 4*time.Minute)
 				o.wait = wait
 				last, returns := o.settle()
 				require.WithinRange(t, time.Now(), o.ends, o.ends.Add(105*time.Second))
@@ -156,7 +194,7 @@ func TestAPayeeWithNoSeatJudgesTheRushByItsOwnPayers(t *testing.T) {
 		early.sync()
 		o.wait = func(context.Context, Wait) (Advice, error) {
 			if time.Now().Before(o.ends) {
-				return Advice{Word: NoSeat, RushFor: time.Since(began)}, nil
+				return Advice{Word: NoSeat, RushFor: time.Since(began), Notices: o.advise(NoSeat).Notices}, nil
 			}
 			return Advice{Word: ReadNow}, nil
 		}
@@ -178,41 +216,46 @@ func TestAPayeeThatHasUsedUpItsReadsSoonAsksToWaitAgain(t *testing.T) {
 	})
 }
 
-func TestAfterARushAPayeeStaysInLineAndReadsNothingUnasked(t *testing.T) {
+func TestHoweverLongTheLineAPayeeStaysInItAndAddsNothingToTheLoad(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o, turn := newOutage(n, 10*time.Second), time.Now().Add(100*time.Second)
-		o.wait = func(ctx context.Context, wait Wait) (Advice, error) {
-			if time.Until(turn) <= wait.For {
-				return Advice{Word: ReadNow}, throttle.SleepUntil(ctx, turn)
-			}
-			return Advice{Word: NotYet}, throttle.Sleep(ctx, wait.For)
-		}
+		o := newOutage(n, 10*time.Second)
+		o.line = 10 * time.Minute
 		require.NoError(t, o.client().Await(t.Context(), o.visit(nil).Appointment))
-		require.Equal(t, []any{time.Duration(0), 1}, []any{time.Since(turn), o.reads})
+		require.Equal(t, []any{o.line, 1, 1, 13}, []any{time.Since(o.ends), o.reads, o.syncs, o.waits})
 	})
 }
 
 func TestAPayeeThatWasAwayWhenTheRushEndedJoinsTheLine(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o := newOutage(n, 10*time.Second)
-		o.wait = func(ctx context.Context, _ Wait) (Advice, error) {
-			if time.Now().Before(o.ends) {
-				return Advice{Word: NoSeat, RushFor: time.Second, StayAway: LongestRushWait}, nil
-			}
-			return Advice{Word: ReadNow}, throttle.Sleep(ctx, 20*time.Second)
+		o.line, o.wait = 3*time.Minute, func(context.Context, Wait) (Advice, error) {
+			advice := o.advise(NoSeat)
+			o.wait, advice.StayAway = nil, LongestRushWait
+			return advice, nil
 		}
-		began, first := time.Now(), o.visit(nil)
-		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
-		require.Equal(t, first.ComeBack+20*time.Second, time.Since(began))
+		require.NoError(t, o.client().Await(t.Context(), o.visit(nil).Appointment))
+		require.Equal(t, []any{o.line, 1}, []any{time.Since(o.ends), o.reads})
 	})
 }
 
 func TestOldProofOfARushDoesNotKeepAPayeeWaiting(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o := newOutage(n, 10*time.Second)
-		o.frozen, o.wait = true, func(context.Context, Wait) (Advice, error) { return Advice{Word: NotYet, RushFor: time.Second}, nil }
+		old := o.advise(NotYet)
+		o.frozen, o.wait = true, func(context.Context, Wait) (Advice, error) { return old, nil }
 		o.settle()
 		require.Less(t, time.Since(o.ends), 70*time.Second)
+	})
+}
+
+func TestUnderTheFirstRulesAPayeeComesBackOnATimer(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		n.Committee = ledgertest.Found(ledgertest.Options{Rules: 1})
+		o, began := newOutage(n, time.Hour), time.Now()
+		o.wait = func(context.Context, Wait) (Advice, error) { return Advice{}, protocol.Malformed.Err() }
+		first := o.visit(nil)
+		o.visit(first.Appointment)
+		require.Equal(t, []any{first.ComeBack, 1, 2}, []any{time.Since(began), o.waits, o.reads})
 	})
 }
 
@@ -220,21 +263,22 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 	for name, c := range map[string]struct {
 		happen func(*outage) (check func(*testing.T, Exchanged))
 		syncs  int
+		after  time.Duration
 	}{
 		"one of its few payers comes": {func(o *outage) func(*testing.T, Exchanged) {
 			o.payer.sync()
 			return func(t *testing.T, r Exchanged) { require.Len(t, r.Settled.Paid, 1) }
-		}, 1},
+		}, 1, 0},
 		"its account earns much": {func(o *outage) func(*testing.T, Exchanged) {
 			rich := o.newMember(1000)
 			rich.pay(o.shop, 500)
 			rich.sync()
 			return func(t *testing.T, r Exchanged) { require.EqualValues(t, 1500, r.Synced.Remaining) }
-		}, 2},
+		}, 2, LongestCall},
 		"its account is paused": {func(o *outage) func(*testing.T, Exchanged) {
 			o.shop.rank(protocol.Pause, 0)
 			return func(t *testing.T, r Exchanged) { require.Equal(t, protocol.Paused, r.Synced.Refusal) }
-		}, 2},
+		}, 2, LongestCall},
 		"a cheat is barred": {func(o *outage) func(*testing.T, Exchanged) {
 			cheat := o.newMember(100)
 			twin, third := cheat.backup(), cheat.backup()
@@ -245,7 +289,7 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 			return func(t *testing.T, _ Exchanged) {
 				fixture.WantCode(t, errOf(o.shop.Receive(third.pay(o.shop, 50))), device.PayerBarred)
 			}
-		}, 1},
+		}, 1, LongestCall},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
@@ -253,7 +297,7 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 				first, check := o.visit(nil), c.happen(o)
 				r := o.visit(first.Appointment)
 				check(t, r)
-				require.Equal(t, []any{first.ComeBack, c.syncs, true}, []any{time.Since(began), o.syncs, r.Synced.Rush})
+				require.Equal(t, []any{c.after, c.syncs, true}, []any{time.Since(began), o.syncs, r.Synced.Rush})
 			})
 		})
 	}
@@ -315,5 +359,18 @@ func TestInARushADeviceGivesUpOnASlowReadAndStaysAway(t *testing.T) {
 		o.slow = false
 		require.Len(t, o.visit(first.Appointment).Settled.Paid, 2)
 		require.Greater(t, time.Since(began), 40*time.Second)
+		require.Equal(t, 2, o.syncs, "the second is for the income from the hand-ins")
+	})
+}
+
+// A ledger that was rolled back answers no read of a later height.
+func TestADeviceThatHasGivenUpTwiceSyncs(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, time.Hour)
+		o.slow = true
+		second := o.visit(o.visit(nil).Appointment)
+		require.Equal(t, 1, o.syncs)
+		o.visit(second.Appointment)
+		require.Equal(t, 2, o.syncs)
 	})
 }

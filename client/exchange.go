@@ -125,12 +125,12 @@ type exchange struct {
 	last     Answer        // the latest, which has the time
 	patience time.Duration // for each request, if not 0
 
-	refill  lastRefill
-	untold  bool          // the table has yet to hear what the last refill said of the account
-	rush    bool          // by the latest word
-	crowded bool          // it left its reads until others have been refilled
-	gaveUp  bool          // its read took too long
-	lag     time.Duration // how old the answer was that said that there is a rush
+	refill lastRefill
+	untold bool          // the table has yet to hear what the last refill said of the account
+	rush   bool          // by the latest word
+	inLine bool          // its turn to read has yet to come
+	gaveUp bool          // its read took too long
+	lag    time.Duration // how old the answer was that said that there is a rush
 
 	reading
 	proving  singleflight.Group

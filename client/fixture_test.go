@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,7 @@ type network struct {
 	*ledgertest.Committee
 	t         *testing.T
 	simulated bool
+	busy      atomic.Bool // f+1 nodes sign that they are
 
 	mu      sync.Mutex
 	manners map[int]manner // by place in the committee
@@ -138,6 +140,10 @@ func (n *network) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advi
 	for ends := time.Now().Add(min(wait.For, LongestCall)); ; { // a second at a time, since the node's manner may change
 		wait.For = min(time.Until(ends), time.Second)
 		if advice, err := n.reach(ctx, node, 0).Wait(ctx, node, wait); err != nil || advice.Word != NotYet || !time.Now().Before(ends) {
+			if n.busy.Load() {
+				n.Pass(time.Minute) // so that the notices are not old
+				advice.Notices = n.Notices(true)
+			}
 			return advice, err
 		}
 	}

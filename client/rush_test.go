@@ -87,35 +87,57 @@ func TestADeviceThatComesBackByItselfTakesOnePlaceInACrowd(t *testing.T) {
 }
 
 func TestADeviceLeavesItsReadsOnlyUntilTheCrowdIsRefilled(t *testing.T) {
-	for name, c := range map[string]struct{ queued, crowdLasts, least, most time.Duration }{
-		"a crowd":                     {6 * time.Second, 10500 * ms, 10500 * ms, 11500 * ms},
-		"a node that feigns a crowd":  {50 * ms, never, 0, 2 * time.Second},
-		"a slow link, and no crowd":   {6 * time.Second, 0, 0, 0},
-		"a crowd that lasts for ever": {20 * time.Second, never, 42 * time.Second, 70 * time.Second},
+	for name, c := range map[string]struct {
+		receipts                        int
+		queued, crowdLasts, least, most time.Duration
+	}{
+		"a crowd":                    {200, 6 * time.Second, 10500 * ms, 10500 * ms, 11500 * ms},
+		"the first of a crowd":       {200, 50 * ms, 10500 * ms, 10500 * ms, 11500 * ms},
+		"a crowd, and few receipts":  {1, 6 * time.Second, 10500 * ms, 0, 0},
+		"a node that feigns a crowd": {200, 50 * ms, never, 0, 2 * time.Second},
+		"the same, over a slow link": {200, 20 * time.Second, never, 0, 15 * time.Second},
+		"a slow link, and no crowd":  {200, 6 * time.Second, 0, 0, 0},
+		"a crowd that lasts long":    {200, 20 * time.Second, 5 * time.Minute, 5 * time.Minute, 301 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
-				payer, shop := n.newMember(10), n.newMember(0)
-				fixture.Must(shop.Receive(payer.pay(shop, 7)))
+				payer, shop := n.newMember(1000), n.newMember(0)
+				for range c.receipts {
+					fixture.Must(shop.Receive(payer.pay(shop, 1)))
+				}
 				payer.sync()
 				n.rush()
 				n.set(manner{crowded: c.crowdLasts > 0}, all...)
-				queue := &link{usual: c.queued}
-				r := fixture.Must(n.over(queue, Options{Patience: never}).Exchange(n.soon(), shop.Device, Plan{Refilled: func(Synced) { queue.usual = 0 }}))
-				refilled := time.Now()
-				if c.crowdLasts > 0 {
-					require.Equal(t, []any{true, 0, true}, []any{r.Synced.Rush, len(r.Settled.Paid), r.ComeBack > 0})
-					defer time.AfterFunc(c.crowdLasts, func() { n.set(manner{}, all...) }).Stop()
+				n.busy.Store(c.crowdLasts != never)
+				var refilled time.Time
+				queue, crowd := &link{usual: c.queued}, time.AfterFunc(never, func() { n.set(manner{}, all...) })
+				defer crowd.Stop()
+				r := fixture.Must(n.over(queue, Options{Patience: never}).Exchange(n.soon(), shop.Device, Plan{Refilled: func(Synced) {
+					queue.usual, refilled = 0, time.Now()
+					crowd.Reset(c.crowdLasts)
+				}}))
+				if r.Appointment != nil {
+					require.Equal(t, []any{15 * time.Second, true}, []any{time.Since(refilled), r.Account == nil})
 					require.NoError(t, n.client().Await(t.Context(), r.Appointment))
-				}
-				require.WithinRange(t, time.Now(), refilled.Add(c.least), refilled.Add(c.most))
-				if c.crowdLasts > 0 {
 					r = fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Keeps: r.Appointment}))
 				}
-				require.Equal(t, []any{true, 1}, []any{r.Synced.Rush, len(r.Settled.Paid)})
+				require.WithinRange(t, time.Now(), refilled.Add(c.least), refilled.Add(c.most))
+				_, submits := n.count()
+				require.Equal(t, []int{c.receipts, 1}, []int{len(r.Paid), submits})
 			})
 		})
 	}
+}
+
+func TestNewsThatWasLeftOutComesIfTheRushEndsDuringTheSync(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(10), n.newMember(0)
+	fixture.Must(shop.Receive(payer.pay(shop, 7)))
+	payer.sync()
+	n.rush()
+	r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Lines: 5, Refilled: func(Synced) { n.Pass(time.Minute) }}))
+	_, submits := n.count()
+	require.Equal(t, []int{1, 1, 1}, []int{len(r.Paid), len(r.News), submits})
 }
 
 func TestNotEvenAnEndlessRushKeepsADeviceFromReading(t *testing.T) {
@@ -179,7 +201,7 @@ func TestATillWithAReceiptWaitingHearsOfABarInARush(t *testing.T) {
 				n.set(manner{crowded: c.crowded}, all...)
 				r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, c.options))
 				require.True(t, r.Synced.Rush)
-				require.Equal(t, c.crowded, r.Account == nil, "a balance may count receipts that the till has not asked about")
+				require.NotNil(t, r.Account)
 				fixture.WantCode(t, errOf(shop.Receive(third.pay(shop, 50_00))), device.PayerBarred)
 			})
 		})

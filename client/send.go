@@ -18,6 +18,7 @@ const (
 	HandIn  RequestKind = "hand-in" // give a new verdict on a receipt or an accusation
 	Accuse  RequestKind = "accuse"  // the same, through f+1 nodes, so that an honest one has seen it
 	Query   RequestKind = "query"
+	Turn    RequestKind = "turn"     // wait while nodes have refills to do; it may fail with ErrGaveUp, and any other answer means that the device should read
 	CatchUp RequestKind = "catch-up" // show a recent certificate, and any handovers
 )
 
@@ -33,6 +34,7 @@ type Request struct {
 	roster *protocol.Roster
 	key    ed25519.PrivateKey
 	held   *protocol.Certificate // that of its grant, for an Offer
+	began  time.Time             // when it began to wait for its refill, for a Turn
 	least  uint64                // no answer to a Query may be below this height
 }
 
@@ -81,6 +83,8 @@ func (c *Client) Send(parent context.Context, r Request) (a Answer) {
 		}
 	case Query:
 		a.Err = c.query(ctx, r, &a)
+	case Turn:
+		a.Err = c.awaitTurn(ctx, r)
 	case CatchUp:
 		_, a.Err = c.Recent(ctx)
 	}

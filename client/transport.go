@@ -43,18 +43,48 @@ type Status struct {
 	Health      string // a JSON object, which nothing proves
 }
 
-// A Wait asks a node to say when it has no refills waiting, and room for the caller's read.
+// A Wait asks a node to say when the caller should read.
 type Wait struct {
-	Query []byte        // a signed query, which proves the caller's key and is not answered
-	Calm  bool          // wait for the end of any rush, too
-	For   time.Duration // how long the caller can wait; the node replies by then, or after LongestCall
+	Query   []byte // a signed update query, which proves the caller's key and says what would be news to it
+	Until   Until
+	For     time.Duration   // how long the caller can wait; the node replies by then, or after LongestCall
+	Balance protocol.Amount // the account's at the last refill, if the query names a Device
 }
 
-// Advice is what a node says to a Wait. Nothing proves it.
+// Until is what a device waits for. After that, it always waits for its turn too.
+type Until byte
+
+const (
+	UntilTurn Until = iota // the node has no refills waiting, and has room for a read
+	UntilCalm              // the rush is over, or something has happened that cannot wait so long
+	UntilNews              // the statement has a line above the query's Since
+)
+
+// MaxWatched is how many receipts a Wait may name.
+const MaxWatched = 16
+
+// Ripe reports whether the view of a wait's query holds what its device should be woken for. One receipt of
+// several is enough only when a call begins, so that a rush does not cost a read for every receipt.
+func (w Wait) Ripe(q *protocol.Query, view *protocol.View, beginning bool) bool {
+	if w.Until == UntilNews {
+		return view.Statement != nil && len(view.Statement.Entries) > 0
+	}
+	settled := 0
+	for i := range view.Spends {
+		if view.Spends[i].Confirmed {
+			settled++
+		}
+	}
+	return settled > 0 && (beginning || settled == len(view.Spends)) ||
+		q.Device != 0 && !(lastRefill{balance: w.Balance}).suits(view.Account, q.Device)
+}
+
+// Advice is what a node says to a Wait. Only its Notices prove anything.
 type Advice struct {
 	Word     Word
 	RushFor  time.Duration // how long the rush has lasted, or 0 if there is none
 	StayAway time.Duration // with NoSeat, the least time for which to stay away
+	Notices  []byte        // the encoded protocol.Notices of f+1 nodes, if the node has them and the caller is to go on waiting
 }
 
 // A Word is how a wait has ended.

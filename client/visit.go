@@ -17,8 +17,10 @@ const (
 	readEvery = 16
 	// refillEvery is how long a device that keeps appointments goes without a refill, at most.
 	refillEvery = 15 * time.Minute
-	// staleAfter is the age at which an answer no longer shows that there is a rush. A rush ends sooner after its last block.
-	staleAfter = 5 * time.Second
+	// smallRead is how many receipts a read may ask about without waiting for its turn. Waiting would cost a node as much.
+	smallRead = 100
+	// longestInLine is how long a sync waits for its turn to read. It then ends, and leaves the rest of the wait to an Appointment.
+	longestInLine = 15 * time.Second
 	// In a rush a device gives up on a read after rushPatience, and receiptPatience more for each receipt in it, which allows for
 	// a link of 16 kbit/s. Were it to go on asking, a crowd of readers would fill the queues in which refills wait.
 	rushPatience, receiptPatience = 20 * time.Second, 2 * time.Millisecond
@@ -27,7 +29,7 @@ const (
 // A lastRefill is what a device needs to know of its last refill, to tell whether another would change much.
 type lastRefill struct {
 	lasts   time.Time // until when it may stand; zero if it won no grant
-	took    time.Duration
+	began   time.Time
 	tip     uint64
 	balance protocol.Amount
 }
@@ -35,7 +37,7 @@ type lastRefill struct {
 // noteRefill records a refill that has just come.
 func (x *exchange) noteRefill(synced Synced, began time.Time) {
 	x.Synced, x.untold = synced, true
-	if x.refill = (lastRefill{took: x.last.At.Sub(began), tip: synced.Confirmed}); synced.Balance != nil {
+	if x.refill = (lastRefill{began: began, tip: synced.Confirmed}); synced.Balance != nil {
 		x.refill.balance, x.refill.lasts = *synced.Balance, began.Add(min(refillEvery, synced.Expires.Sub(synced.Synced)/4))
 	}
 }
@@ -61,16 +63,12 @@ func (x *exchange) lookAgain() (enough bool, err error) {
 		return false, err
 	}
 	x.refill, x.Synced, x.rush = last.refill, Synced{Status: status}, true
-	if x.begin(status, true); !last.woken || last.crowded && !last.rushBegan.IsZero() {
+	if x.begin(status, true); !last.woken {
 		x.Lines = 0
 	}
 	err = x.read()
 	if x.Refilled = x.Account != nil || x.gaveUp; err != nil || x.Account == nil {
 		return x.gaveUp, err
-	}
-	// A sync makes a block, so no node can answer one with an old word. One is also made if the rush has ended unheard, for the news.
-	if x.rush && x.age > staleAfter || !x.rush && x.Lines == 0 && x.plan.Lines > 0 {
-		return false, nil
 	}
 	x.lag = x.age
 	if err = x.conclude(!x.refill.suits(x.Account, status.Device)); err != nil && x.Account != nil && x.Account.Height < x.last.Newest.Height {
@@ -98,9 +96,14 @@ func (x *exchange) follow() error {
 			x.tellInformed()
 			return nil
 		}
-		x.crowded = crowded && x.Waiting > 0
+		if crowded && x.Waiting > smallRead {
+			_, err := x.ask(Request{Kind: Turn, Query: protocol.Query{Account: x.Synced.Account}, began: x.refill.began})
+			if x.inLine = errors.Is(err, ErrGaveUp); x.inLine {
+				return nil
+			}
+		}
 	}
-	if err := x.read(); err != nil || x.gaveUp || x.crowded {
+	if err := x.read(); err != nil || x.gaveUp {
 		return err
 	}
 	return x.conclude(false)
@@ -111,37 +114,40 @@ func (x *exchange) read() (err error) {
 	if x.rush && x.Waiting > 0 && x.plan.Why < ForNews {
 		x.patience = rushPatience + receiptPatience*time.Duration(min(x.Waiting, protocol.MaxUpdateSpends))
 	}
-	if x.crowded {
-		// Members can fake a rush, so a till hears who is barred all the same. It keeps
-		// nothing else of the answer, whose balance may count receipts that it has as waiting.
-		_, err = x.update(nil, nil, false)
-		x.rush = true
-	} else {
-		err = x.learn()
-	}
+	err = x.learn()
 	if x.patience = 0; errors.Is(err, ErrGaveUp) {
-		// The next visit syncs, which is also how a device finds that the ledger has been rolled back.
-		x.gaveUp, x.crowded, x.Account, x.refill = true, false, nil, lastRefill{}
+		// A sync would only add to an overload. But it is how a device finds that the ledger has been rolled back, so it follows a second failure.
+		if x.gaveUp, x.Account = true, nil; x.plan.Keeps != nil && x.plan.Keeps.gaveUp {
+			x.refill.lasts = time.Time{}
+		}
 		return nil
 	}
 	return err
 }
 
-// conclude hands in the receipts that are due. It then refills again if that brought income, or if refill is set.
+// conclude hands in the receipts that are due, and refills again if that brought income, or if
+// refill is set. It also fetches the news that was left out for a rush, if that has ended meanwhile.
 func (x *exchange) conclude(refill bool) error {
 	x.tellInformed()
-	if err := x.finish(); err != nil || x.HandedIn == 0 && !refill {
+	lacksNews := !x.rush && x.Lines == 0 && x.plan.Lines > 0
+	if err := x.finish(); err != nil {
 		return err
+	} else if lacksNews {
+		x.Lines = min(x.plan.Lines, protocol.MaxPage)
 	}
-	began := x.last.At
-	again, err := x.sync(0, nil)
-	if err != nil {
-		return err
+	if began := x.last.At; refill || x.HandedIn > 0 {
+		again, err := x.sync(0, nil)
+		if err != nil {
+			return err
+		}
+		x.noteRefill(again, began)
+	} else if !lacksNews {
+		return nil
 	}
-	if x.noteRefill(again, began); len(x.missing) > 0 { // The new balance may count some of them.
+	if len(x.missing) > 0 { // The new balance may count some of them.
 		x.missing = nil
 		return x.read()
 	}
-	_, err = x.update(nil, nil, true)
+	_, err := x.update(nil, nil, true)
 	return err
 }

@@ -91,22 +91,36 @@ func (n Nodes) Status(ctx context.Context, node protocol.Node, epoch uint32) (cl
 	})
 }
 
-// Wait implements client.Transport. The node looks once a second whether the rush is over.
+// Wait implements client.Transport. The node looks once a second whether the wait is over.
 func (n Nodes) Wait(ctx context.Context, node protocol.Node, wait client.Wait) (client.Advice, error) {
-	return carry(ctx, n, node, wait.Query, func(n Nodes) (client.Advice, error) {
+	q, err := protocol.VerifyQuery(n.Committee.Founding.Ledger, wait.Query)
+	if err != nil {
+		return client.Advice{}, err
+	}
+	return carry(ctx, n, node, wait.Query, func(n Nodes) (advice client.Advice, _ error) {
 		if err := n.reach(node); err != nil {
-			return client.Advice{}, err
+			return advice, err
 		}
-		for ends := time.Now().Add(min(wait.For, client.LongestCall)); n.Crowded || wait.Calm && n.Committee.Rush(); {
-			if left := time.Until(ends); left <= 0 || throttle.Sleep(ctx, min(left, time.Second)) != nil {
-				return client.Advice{Word: client.NotYet, RushFor: time.Second}, ctx.Err()
+		advice.Word = client.ReadNow
+		for began := time.Now(); !n.IsOver(wait, *q, time.Since(began) < time.Second); {
+			if left := min(wait.For, client.LongestCall) - time.Since(began); left <= 0 || throttle.Sleep(ctx, min(left, time.Second)) != nil {
+				advice = client.Advice{Word: client.NotYet, Notices: n.Committee.Notices(false)}
+				break
 			}
 		}
 		if n.Committee.Rush() {
-			return client.Advice{Word: client.ReadNow, RushFor: time.Second}, nil
+			advice.RushFor = time.Second
 		}
-		return client.Advice{Word: client.ReadNow}, nil
+		return advice, ctx.Err()
 	})
+}
+
+// IsOver reports whether the node would now tell a waiting device to read.
+func (n Nodes) IsOver(wait client.Wait, q protocol.Query, beginning bool) bool {
+	q.Height = n.Committee.Height()
+	view, err := n.Committee.View(&q)
+	ripe := wait.Until == client.UntilTurn || wait.Until == client.UntilCalm && !n.Committee.Rush() || err == nil && wait.Ripe(&q, view, beginning)
+	return ripe && !n.Crowded
 }
 
 func (n Nodes) reach(node protocol.Node) error {

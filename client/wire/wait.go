@@ -9,7 +9,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-const waitHeader, adviceBytes = 5, 9
+const waitHeader, adviceBytes = 13, 9
 
 func appendDuration(b []byte, d time.Duration) []byte {
 	return binary.BigEndian.AppendUint32(b, uint32(min(max(d.Milliseconds(), 0), math.MaxUint32)))
@@ -21,29 +21,26 @@ func readDuration(b []byte) time.Duration {
 
 // EncodeWait returns the body of a Wait request.
 func EncodeWait(w client.Wait) []byte {
-	var calm byte
-	if w.Calm {
-		calm = 1
-	}
-	return append(appendDuration([]byte{calm}, w.For), w.Query...)
+	return append(binary.BigEndian.AppendUint64(appendDuration([]byte{byte(w.Until)}, w.For), uint64(w.Balance)), w.Query...)
 }
 
 // DecodeWait reads such a body, into which the result goes on pointing.
 func DecodeWait(b []byte) (client.Wait, error) {
-	if len(b) < waitHeader || b[0] > 1 {
+	if len(b) < waitHeader || client.Until(b[0]) > client.UntilNews {
 		return client.Wait{}, protocol.Errorf(protocol.Malformed, "this is not a wait that the node knows")
 	}
-	return client.Wait{Calm: b[0] == 1, For: readDuration(b[1:]), Query: b[waitHeader:]}, nil
+	balance := protocol.Amount(binary.BigEndian.Uint64(b[5:]))
+	return client.Wait{Until: client.Until(b[0]), For: readDuration(b[1:]), Balance: balance, Query: b[waitHeader:]}, nil
 }
 
 // EncodeAdvice returns the result of a Wait request.
 func EncodeAdvice(a client.Advice) []byte {
-	return appendDuration(appendDuration([]byte{byte(a.Word)}, a.RushFor), a.StayAway)
+	return append(appendDuration(appendDuration([]byte{byte(a.Word)}, a.RushFor), a.StayAway), a.Notices...)
 }
 
 func decodeAdvice(b []byte) (client.Advice, error) {
-	if len(b) < adviceBytes { // what follows is a newer node's
+	if len(b) < adviceBytes {
 		return client.Advice{}, errBadReply
 	}
-	return client.Advice{Word: client.Word(b[0]), RushFor: readDuration(b[1:]), StayAway: readDuration(b[5:])}, nil
+	return client.Advice{Word: client.Word(b[0]), RushFor: readDuration(b[1:]), StayAway: readDuration(b[5:]), Notices: b[adviceBytes:]}, nil
 }

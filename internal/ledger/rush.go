@@ -22,6 +22,9 @@ const (
 // Rush reports whether payers are syncing in great numbers.
 func (t *totals) Rush() bool { return t.pace >= rushPace }
 
+// Pace is 1 or more in a rush, and otherwise says how near one is.
+func (t *totals) Pace() float64 { return float64(t.pace) / rushPace }
+
 // RushLasts reports whether there would still be a rush after a time with no syncs.
 func (t *totals) RushLasts(quiet protocol.Period) bool {
 	later := totals{now: t.now, pace: t.pace}

@@ -306,6 +306,9 @@ func (n *Node) Wait(ctx context.Context, wait client.Wait, caller api.Waiter) (c
 // Crowded reports whether refills are waiting at the node.
 func (n *Node) Crowded() bool { return n.pipeline.Gate.Crowded() }
 
+// Notices returns those of f+1 nodes that are keeping readers waiting, encoded, or nil.
+func (n *Node) Notices() []byte { return n.pipeline.Gate.Lobby.Notices() }
+
 // Certificate returns the node's highest certificate, encoded.
 func (n *Node) Certificate() ([]byte, error) {
 	if _, err := n.pipeline.Serving(); err != nil {

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -94,8 +95,10 @@ func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
 		Patience: patience, First: c.Roster.Charter.Nodes[0], Confirmed: func([]byte, *protocol.Confirmation) { commands.Add(1) },
 	})
 	var first client.Exchanged
-	for first.Appointment == nil { // On a busy machine, the rush may be over before the shop has synced.
-		fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
+	for proved := false; first.Appointment == nil || !proved; { // On a busy machine, the rush may be over before the shop has synced.
+		for range client.MaxWatched + 1 { // With fewer, it would be woken as soon as their payer came.
+			fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
+		}
 		for _, m := range payers {
 			for range 500 {
 				require.NoError(t, m.pay(late, 1))
@@ -105,12 +108,40 @@ func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
 		require.NoError(t, shop.sync(c.ctx))
 		syncAll(payers)
 		first = fixture.Must(own.Exchange(c.ctx, shop.device, client.Plan{Why: client.Returning}))
+		wait := client.Wait{Query: c.query(0, late.Key, protocol.Query{Kind: protocol.QueryUpdate, Account: late.Account}), Until: client.UntilCalm, For: time.Second}
+		_, err := c.Roster.VerifyNotices(fixture.Must(c.transport.Wait(c.ctx, c.Roster.Charter.Nodes[0], wait)).Notices)
+		proved = err == nil
 	}
 	commands.Store(0)
 	require.NoError(t, late.sync(c.ctx))
 	require.NoError(t, own.Await(c.ctx, first.Appointment))
 	last := fixture.Must(own.Exchange(c.ctx, shop.device, client.Plan{Keeps: first.Appointment, Lines: 1}))
-	require.Equal(t, []any{false, 1, 1}, []any{last.Synced.Rush, len(last.Settled.Paid), len(last.News)})
+	require.Equal(t, []any{false, first.Waiting, 1}, []any{last.Synced.Rush, len(last.Settled.Paid), len(last.News)})
 	require.Equal(t, []int64{1, 0}, []int64{dials.Load(), commands.Load()})
 	require.Less(t, last.Account.Time.Std().Sub(late.client.Newest().Time.Std()), 25*time.Second, "it waited for a heartbeat")
+}
+
+func TestAShopHearsOfEachPaymentWithoutPolling(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	shop, payer, other := c.enrol(), c.enrol(), c.enrol()
+	require.NoError(t, payer.sync(c.ctx))
+	seated := func() (guests int) {
+		for node := range c.Nodes {
+			guests += c.metric(node, "tallyline_seated")
+		}
+		return guests
+	}
+	for range 3 {
+		heard, since := make(chan error, 1), payer.client.Newest().Height
+		go func() { heard <- shop.client.AwaitNews(c.ctx, shop.device, since) }()
+		c.await("the shop to wait at f+1 nodes", func() bool { return seated() >= 2 })
+		require.NoError(t, errors.Join(payer.pay(other, 1), payer.sync(c.ctx)))
+		require.Empty(t, heard)
+		require.NoError(t, errors.Join(payer.pay(shop, 1), payer.sync(c.ctx)))
+		paid := time.Now()
+		require.NoError(t, <-heard)
+		t.Log("heard after", time.Since(paid))
+		require.Less(t, time.Since(paid), client.LongestCall/2, "it heard only when its call ended")
+		c.await("the seats to be free", func() bool { return seated() == 0 })
+	}
 }

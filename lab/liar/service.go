@@ -110,12 +110,13 @@ func (s *service) falseRefusal() error {
 // Crowded has a slow liar ask every device to put off its reads.
 func (s *service) Crowded() bool { return s.liar.tells(workload.LieSlow) || s.Node.Crowded() }
 
-// Wait has a slow liar never say that it is time, and a liar who sends junk always say so.
+// Wait has a slow liar never say that it is time, with whatever true notices it has, and a liar who sends junk always say so.
 func (s *service) Wait(ctx context.Context, wait client.Wait, caller api.Waiter) (client.Advice, error) {
 	switch {
 	case s.liar.tells(workload.LieSlow):
 		s.liar.count("held_answers", 1)
-		return client.Advice{Word: client.NotYet, RushFor: time.Hour}, throttle.Sleep(ctx, min(wait.For, client.LongestCall))
+		err := throttle.Sleep(ctx, min(wait.For, client.LongestCall))
+		return client.Advice{Word: client.NotYet, RushFor: time.Hour, Notices: s.Notices()}, err
 	case s.liar.tells(workload.LieJunk):
 		s.liar.count("false_answers", 1)
 		return client.Advice{Word: client.ReadNow}, nil

@@ -1,190 +1,252 @@
 package admission
 
 import (
-	"container/heap"
+	"container/list"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 const (
-	// maxWait is the longest that one call keeps a seat.
-	maxWait = client.LongestCall
 	// maxWoken is how many devices may have been told to read, and not yet have been answered. That keeps a node busy across
 	// slow links, with a short line. A device that has yet to send its query counts for wokenFor at most, since it may have gone.
 	maxWoken, wokenFor = 256, 4 * time.Second
 	// accountSeats is one for each key that an account can have at a time.
 	accountSeats = protocol.MaxDevices + 1
-	// returnGap is how far apart the devices that got no seat are asked to come back. Each return costs a handshake.
-	returnGap = 4 * time.Millisecond
+	// returnGap is how far apart the devices that got no seat are asked to come back. Their handshakes then take about half a core.
+	returnGap = time.Millisecond
 	// rushBreak is how long a lull must last for the next rush to count as a new one.
 	rushBreak = 10 * time.Second
 )
 
-// A Lobby is where devices wait to read, so that they need not ask again and again. A device may wait for the node to have
-// done its refills, or also for the end of a rush. Devices are then woken as fast as the node answers them. Those
-// who can wait least go first, since a device whose time is up reads unasked.
+// A Lobby is where devices wait to read, so that they need not ask again and again.
+// It wakes them in the order in which they came, and as fast as the node answers them.
 type Lobby struct {
 	mu        sync.Mutex
-	crowded   bool
-	rush      bool
+	outlook   Outlook
 	rushBegan time.Time
 	rushSeen  time.Time
 
-	forTurn, forCalm line
-	accounts         map[protocol.AccountID][]*seat
-	woken            map[protocol.PublicKey]time.Time
-	reading          map[protocol.PublicKey]int // queries under way
-	nextReturn       time.Time                  // when the last device that got no seat is due back
+	lines      [client.UntilNews + 1]list.List // of *Guest, by what they wait for
+	next       client.Until                    // the line whose turn it is
+	accounts   map[protocol.AccountID][]*Guest
+	stirred    map[*Guest]bool
+	woken      map[protocol.PublicKey]time.Time
+	reading    int       // woken devices whose queries are under way
+	nextReturn time.Time // when the last device that got no seat is due back
 }
 
-type seat struct {
-	account protocol.AccountID
-	key     protocol.PublicKey
-	caller  api.Waiter
-	line    *line
-	place   int // in the line, or -1 once it has been told
-	until   time.Time
+// An Outlook is how a node stands.
+type Outlook struct {
+	Crowded, Rush bool
+	Notices       []byte // see client.Advice
+}
+
+// A Guest is a caller that has proved one of an account's keys, and wants to wait.
+type Guest struct {
+	Reader ledger.Holder
+	Query  *protocol.Query
+	Wait   client.Wait
+	Caller api.Waiter
+
+	line    *list.List
+	place   *list.Element // nil once it has been told
 	timeout *time.Timer
-}
-
-// A line is a heap of seats, by how long they can wait.
-type line []*seat
-
-func (l line) Len() int           { return len(l) }
-func (l line) Less(i, j int) bool { return l[i].until.Before(l[j].until) }
-
-func (l line) Swap(i, j int) {
-	l[i], l[j] = l[j], l[i]
-	l[i].place, l[j].place = i, j
-}
-
-func (l *line) Push(s any) {
-	s.(*seat).place = len(*l)
-	*l = append(*l, s.(*seat))
-}
-
-func (l *line) Pop() any {
-	last := (*l)[len(*l)-1]
-	last.place, *l = -1, slices.Delete(*l, len(*l)-1, len(*l))
-	return last
 }
 
 // NewLobby returns an empty lobby.
 func NewLobby() *Lobby {
-	return &Lobby{accounts: map[protocol.AccountID][]*seat{}, woken: map[protocol.PublicKey]time.Time{}, reading: map[protocol.PublicKey]int{}}
+	return &Lobby{accounts: map[protocol.AccountID][]*Guest{}, stirred: map[*Guest]bool{}, woken: map[protocol.PublicKey]time.Time{}}
 }
 
-// Enter seats a caller that has proved one of an account's keys. The advice is for a caller that it has not seated.
-func (l *Lobby) Enter(account protocol.AccountID, key protocol.PublicKey, wait client.Wait, caller api.Waiter) client.Advice {
+// Enter seats a guest. ripe says that what it waits for has come already. The advice is for a guest that it has not seated.
+func (l *Lobby) Enter(g *Guest, ripe bool) client.Advice {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if i := slices.IndexFunc(l.accounts[account], func(s *seat) bool { return s.key == key }); i >= 0 {
+	account, until := g.Reader.Account, g.Wait.Until
+	if i := slices.IndexFunc(l.accounts[account], g.replaces); i >= 0 {
 		l.tell(l.accounts[account][i], client.NoSeat)
 	}
-	s := &seat{account: account, key: key, caller: caller, line: &l.forTurn, until: time.Now().Add(wait.For)}
-	if wait.Calm {
-		s.line = &l.forCalm
+	if ripe && until == client.UntilNews {
+		return l.advice(client.ReadNow)
+	} else if ripe {
+		until = client.UntilTurn
 	}
-	if l.isOpen(s.line) && s.line.Len() == 0 {
-		l.woken[key] = time.Now()
+	if g.line = &l.lines[until]; l.isOpen(until) && g.line.Len() == 0 {
+		l.woken[g.Query.Key] = time.Now()
 		return l.advice(client.ReadNow)
 	}
-	if len(l.accounts[account]) >= accountSeats || !caller.Sit() {
+	if len(l.accounts[account]) >= accountSeats || !g.Caller.Sit() {
 		advice := l.advice(client.NoSeat)
 		advice.StayAway = min(max(time.Until(l.nextReturn), 0)+returnGap, client.LongestRushWait)
 		l.nextReturn = time.Now().Add(advice.StayAway)
 		return advice
 	}
-	heap.Push(s.line, s)
-	l.accounts[account] = append(l.accounts[account], s)
-	s.timeout = time.AfterFunc(min(wait.For, maxWait), func() { l.timeOut(s) })
+	g.place, l.accounts[account] = g.line.PushBack(g), append(l.accounts[account], g)
+	g.timeout = time.AfterFunc(min(g.Wait.For, client.LongestCall), func() { l.timeOut(g) })
 	return client.Advice{}
 }
 
-func (l *Lobby) timeOut(s *seat) {
+// replaces reports whether g takes the seat of another. A device may wait for news and for its receipts at once.
+func (g *Guest) replaces(other *Guest) bool {
+	return g.Query.Key == other.Query.Key && (g.Wait.Until == client.UntilNews) == (other.Wait.Until == client.UntilNews)
+}
+
+func (l *Lobby) timeOut(g *Guest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s.place >= 0 {
-		l.tell(s, client.NotYet)
+	if g.place != nil {
+		l.tell(g, client.NotYet)
 	}
 }
 
-// Note tells the lobby whether refills are waiting at the node, and whether there is a rush. Call it many times a second.
-func (l *Lobby) Note(crowded, rush bool) {
+// Note tells the lobby how the node stands. Call it many times a second.
+func (l *Lobby) Note(outlook Outlook) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	if l.crowded, l.rush = crowded, rush; rush {
+	if l.outlook = outlook; outlook.Rush {
 		if now.Sub(l.rushSeen) > rushBreak {
 			l.rushBegan = now
 		}
 		l.rushSeen = now
 	}
-	for key, at := range l.woken {
-		if now.Sub(at) > wokenFor {
-			delete(l.woken, key)
-		}
-	}
+	maps.DeleteFunc(l.woken, func(_ protocol.PublicKey, at time.Time) bool { return now.Sub(at) > wokenFor })
 	l.wake()
 }
 
-// Reading counts a member's query among the woken until it is answered, so that the lobby makes way for those who never waited.
-func (l *Lobby) Reading(key protocol.PublicKey) (answered func()) {
+// Touch notes that some accounts have new lines in their statements.
+func (l *Lobby) Touch(accounts ...protocol.AccountID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.woken, key)
-	l.reading[key]++
-	return func() { l.answered(key) }
-}
-
-func (l *Lobby) answered(key protocol.PublicKey) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.reading[key]--; l.reading[key] == 0 {
-		delete(l.reading, key)
-	}
-	l.wake()
-}
-
-// Seated returns how many devices are waiting.
-func (l *Lobby) Seated() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.forTurn.Len() + l.forCalm.Len()
-}
-
-func (l *Lobby) isOpen(line *line) bool {
-	return !l.crowded && (line == &l.forTurn || !l.rush) && len(l.woken)+len(l.reading) < maxWoken
-}
-
-// wake begins with the devices that have yet to read at all.
-func (l *Lobby) wake() {
-	for _, line := range [...]*line{&l.forTurn, &l.forCalm} {
-		for l.isOpen(line) && line.Len() > 0 {
-			if s := (*line)[0]; l.tell(s, client.ReadNow) {
-				l.woken[s.key] = time.Now()
+	for _, account := range accounts {
+		for _, g := range l.accounts[account] {
+			if g.Wait.Until == client.UntilNews || g.line == &l.lines[client.UntilCalm] && len(g.Query.Spends) > 0 {
+				l.stirred[g] = true
 			}
 		}
 	}
 }
 
-func (l *Lobby) tell(s *seat, word client.Word) (heard bool) {
-	s.timeout.Stop()
-	heap.Remove(s.line, s.place)
-	if l.accounts[s.account] = slices.DeleteFunc(l.accounts[s.account], func(other *seat) bool { return other == s }); len(l.accounts[s.account]) == 0 {
-		delete(l.accounts, s.account)
+// Accounts returns those that have a guest seated.
+func (l *Lobby) Accounts() []protocol.AccountID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Keys(l.accounts))
+}
+
+// Stirred returns, once, the guests that watch an account which has been touched.
+func (l *Lobby) Stirred() []*Guest {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	defer clear(l.stirred)
+	return slices.Collect(maps.Keys(l.stirred))
+}
+
+// Ripen says that what a guest waits for has come. News is told at once and takes
+// no turn, since its device waits at several nodes, and may read at another.
+func (l *Lobby) Ripen(g *Guest) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case g.place == nil:
+	case g.Wait.Until == client.UntilNews:
+		l.tell(g, client.ReadNow)
+	default:
+		g.line.Remove(g.place)
+		g.line = &l.lines[client.UntilTurn]
+		g.place = g.line.PushBack(g)
+		l.wake()
 	}
-	return s.caller.Tell(l.advice(word))
+}
+
+// Reading keeps a woken device's turn until its query is answered. Other
+// queries take no turn, or a flood of them could keep the lobby shut. They slow it by slowing these.
+func (l *Lobby) Reading(key protocol.PublicKey) (answered func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, woken := l.woken[key]; !woken {
+		return func() {}
+	}
+	delete(l.woken, key)
+	l.reading++
+	return l.answered
+}
+
+func (l *Lobby) answered() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reading--
+	l.wake()
+}
+
+// Seated returns how many devices are waiting.
+func (l *Lobby) Seated() (guests int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range l.lines {
+		guests += l.lines[i].Len()
+	}
+	return guests
+}
+
+// Notices returns those of the last Outlook.
+func (l *Lobby) Notices() []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.outlook.Notices
+}
+
+// Busy reports whether a read would have to wait for its turn.
+func (l *Lobby) Busy() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.isOpen(client.UntilTurn)
+}
+
+func (l *Lobby) isOpen(until client.Until) bool {
+	return !l.outlook.Crowded && len(l.woken)+l.reading < maxWoken && (until == client.UntilTurn || until == client.UntilCalm && !l.outlook.Rush)
+}
+
+// wake takes from the two lines by turns, so that neither can shut the other out.
+func (l *Lobby) wake() {
+	for passed := 0; passed < 2; l.next ^= client.UntilCalm {
+		if line := &l.lines[l.next]; !l.isOpen(l.next) || line.Len() == 0 {
+			passed++
+		} else {
+			g := line.Front().Value.(*Guest)
+			if passed = 0; l.tell(g, client.ReadNow) {
+				l.woken[g.Query.Key] = time.Now()
+			}
+		}
+	}
+}
+
+func (l *Lobby) tell(g *Guest, word client.Word) (heard bool) {
+	account := g.Reader.Account
+	g.timeout.Stop()
+	g.line.Remove(g.place)
+	g.place = nil
+	delete(l.stirred, g)
+	if l.accounts[account] = slices.DeleteFunc(l.accounts[account], func(other *Guest) bool { return other == g }); len(l.accounts[account]) == 0 {
+		delete(l.accounts, account)
+	}
+	return g.Caller.Tell(l.advice(word))
 }
 
 func (l *Lobby) advice(word client.Word) client.Advice {
-	if !l.rush {
-		return client.Advice{Word: word}
+	advice := client.Advice{Word: word}
+	if l.outlook.Rush {
+		advice.RushFor = max(time.Since(l.rushBegan), time.Millisecond)
 	}
-	return client.Advice{Word: word, RushFor: max(time.Since(l.rushBegan), time.Millisecond)}
+	if word != client.ReadNow {
+		advice.Notices = l.outlook.Notices
+	}
+	return advice
 }

@@ -15,7 +15,9 @@ import (
 
 // A guest is a caller that notes what it is told.
 type guest struct {
+	Guest
 	key          protocol.PublicKey
+	spends       []protocol.SpendID
 	noSeat, gone bool
 	seated       bool
 	told         atomic.Pointer[client.Advice]
@@ -33,10 +35,12 @@ func (g *guest) Tell(advice client.Advice) bool {
 	return !g.gone
 }
 
-// enter brings a guest with the nth key to a lobby, where it can wait the longer the higher n is.
-func (g *guest) enter(l *Lobby, account, n int, calm bool) *guest {
+// enter brings a guest with the nth key to a lobby.
+func (g *guest) enter(l *Lobby, account, n int, until client.Until) *guest {
 	binary.BigEndian.PutUint64(g.key[:], uint64(n))
-	if advice := l.Enter(protocol.AccountID(account), g.key, client.Wait{Calm: calm, For: time.Hour + time.Duration(n)}, g); !g.seated {
+	g.Guest = Guest{Query: &protocol.Query{Key: g.key, Spends: g.spends}, Wait: client.Wait{Until: until, For: time.Hour}, Caller: g}
+	g.Reader.Account = protocol.AccountID(account)
+	if advice := l.Enter(&g.Guest, false); !g.seated {
 		g.Tell(advice)
 	}
 	return g
@@ -51,54 +55,87 @@ func toldTo(word client.Word, guests ...*guest) (count int) {
 	return count
 }
 
-func TestTheLobbyWakesDevicesByDeadlineAndOnlyAsFastAsTheyAreAnswered(t *testing.T) {
+var calm, rush, crowd = Outlook{}, Outlook{Rush: true, Notices: []byte("signed")}, Outlook{Crowded: true}
+
+func TestTheLobbyWakesDevicesInOrderAndOnlyAsFastAsTheyAreAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, guests := NewLobby(), make([]*guest, 4*maxWoken)
-		l.Note(false, true)
-		for n := len(guests) - 1; n >= 0; n-- {
-			guests[n] = (&guest{gone: n < 10}).enter(l, n, n, true)
+		l.Note(rush)
+		for n := range guests {
+			guests[n] = (&guest{gone: n < 10}).enter(l, n, n, client.UntilCalm)
 		}
-		l.Note(false, true)
-		l.Note(true, false)
+		l.Note(rush)
+		require.False(t, l.Busy())
+		l.Note(crowd)
 		require.Zero(t, toldTo(client.ReadNow, guests...), "neither in a rush, nor while refills wait")
-		l.Note(false, false)
+		l.Note(calm)
+		require.True(t, l.Busy())
 		require.Equal(t, maxWoken+10, toldTo(client.ReadNow, guests[:maxWoken+10]...), "those who have gone take no room")
 		require.Equal(t, maxWoken+10, toldTo(client.ReadNow, guests...))
 
-		uninvited := l.Reading(protocol.PublicKey{0xff})
+		l.Reading(protocol.PublicKey{0xff})
 		l.Reading(guests[10].key)()
-		require.Equal(t, maxWoken+10, toldTo(client.ReadNow, guests...))
-		uninvited()
-		require.Equal(t, maxWoken+11, toldTo(client.ReadNow, guests...))
+		require.Equal(t, maxWoken+11, toldTo(client.ReadNow, guests...), "a reader that was not woken cannot keep the lobby shut")
 
 		l.Reading(guests[11].key)
 		time.Sleep(wokenFor + time.Millisecond)
-		l.Note(false, false)
+		l.Note(calm)
 		require.Equal(t, 2*maxWoken+10, toldTo(client.ReadNow, guests...), "those who never read hold up the rest only briefly, but a slow read counts until it ends")
-		time.Sleep(maxWait)
+		time.Sleep(client.LongestCall)
 		require.Equal(t, 2*maxWoken-10, toldTo(client.NotYet, guests...))
 		require.Zero(t, l.Seated()+len(l.accounts))
 	})
 }
 
+func TestNeitherLineShutsTheOtherOut(t *testing.T) {
+	l, lines := NewLobby(), [2][]*guest{}
+	l.Note(crowd)
+	for n := range 4 * maxWoken {
+		until := client.Until(n / (2 * maxWoken))
+		lines[until] = append(lines[until], new(guest).enter(l, n, n, until))
+	}
+	l.Note(calm)
+	require.Equal(t, []int{maxWoken / 2, maxWoken / 2}, []int{toldTo(client.ReadNow, lines[0]...), toldTo(client.ReadNow, lines[1]...)})
+}
+
 func TestAFirstReadWaitsOnlyWhileTheNodeHasRefillsToDo(t *testing.T) {
 	l := NewLobby()
-	l.Note(true, true)
-	waits := new(guest).enter(l, 1, 1, false)
+	l.Note(Outlook{Crowded: true, Rush: true})
+	waits := new(guest).enter(l, 1, 1, client.UntilTurn)
 	require.Nil(t, waits.told.Load())
-	l.Note(false, true)
-	require.Equal(t, 2, toldTo(client.ReadNow, waits, new(guest).enter(l, 2, 2, false)))
+	l.Note(rush)
+	require.Equal(t, 2, toldTo(client.ReadNow, waits, new(guest).enter(l, 2, 2, client.UntilTurn)))
+}
+
+func TestOnlyGuestsThatWatchATouchedAccountAreLookedAtAgain(t *testing.T) {
+	l := NewLobby()
+	l.Note(rush)
+	shop, few := new(guest).enter(l, 1, 1, client.UntilNews), (&guest{spends: make([]protocol.SpendID, 2)}).enter(l, 1, 1, client.UntilCalm)
+	many, other := new(guest).enter(l, 1, 2, client.UntilCalm), new(guest).enter(l, 2, 3, client.UntilNews)
+	l.Touch(1, 1, 7)
+	require.ElementsMatch(t, []*Guest{&shop.Guest, &few.Guest}, l.Stirred())
+	require.Empty(t, l.Stirred())
+
+	l.Note(Outlook{Crowded: true, Rush: true})
+	l.Ripen(&shop.Guest)
+	l.Ripen(&few.Guest)
+	require.Equal(t, []int{1, 0}, []int{toldTo(client.ReadNow, shop), toldTo(client.ReadNow, few)}, "receipts wait for refills")
+	l.Note(rush)
+	require.Equal(t, 2, toldTo(client.ReadNow, shop, few, many, other))
+	l.Note(calm)
+	require.Nil(t, other.told.Load(), "the end of a rush is no news")
 }
 
 func TestAMemberHasOneSeatForEachKeyAndNoMoreByChangingKeys(t *testing.T) {
 	l := NewLobby()
-	l.Note(false, true)
+	l.Note(rush)
 	for range 100 {
-		new(guest).enter(l, 1, 1, true)
+		new(guest).enter(l, 1, 1, client.UntilCalm)
 	}
 	require.Equal(t, 1, l.Seated())
 	for n := range 100 {
-		new(guest).enter(l, 1, n, true)
+		new(guest).enter(l, 1, n, client.UntilCalm)
+		new(guest).enter(l, 1, n, client.UntilNews)
 	}
 	require.Equal(t, accountSeats, l.Seated())
 }
@@ -106,12 +143,12 @@ func TestAMemberHasOneSeatForEachKeyAndNoMoreByChangingKeys(t *testing.T) {
 func TestTheMoreDevicesFindNoSeatTheLongerTheyStayAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, last := NewLobby(), new(guest)
-		l.Note(false, true)
+		l.Note(rush)
 		time.Sleep(5 * time.Second)
 		for n := range 10_000 {
-			last = (&guest{noSeat: true}).enter(l, n, n, true)
+			last = (&guest{noSeat: true}).enter(l, n, n, client.UntilCalm)
 		}
-		require.Equal(t, client.Advice{Word: client.NoSeat, RushFor: 5 * time.Second, StayAway: 40 * time.Second}, *last.told.Load())
+		require.Equal(t, client.Advice{Word: client.NoSeat, RushFor: 5 * time.Second, StayAway: 10 * time.Second, Notices: rush.Notices}, *last.told.Load())
 	})
 }
 

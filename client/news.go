@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// newsPause is how often a device reads if nodes will not let it wait, or wake it in vain.
+const newsPause = time.Second
+
+// AwaitNews returns once the statement has a line above a height, as f+1 nodes have signed. It waits
+// at f+1 nodes, so one of them is honest and tells it at once. It holds no lock on the device.
+func (c *Client) AwaitNews(ctx context.Context, d *device.Device, since uint64) error {
+	_ = c.learn(d.Roster().HandoversSince(0)...)
+	id := d.Identity()
+	q := protocol.Query{Kind: protocol.QueryUpdate, Account: id.Account, Newest: true, Since: since, Limit: 1}
+	if c.Newest().Height == 0 { // A query must bear the ledger's time.
+		if _, err := c.Recent(ctx); err != nil {
+			return err
+		}
+	}
+	for epoch := d.Roster().Epoch(); ; {
+		next := time.Now().Add(newsPause)
+		node, word := c.firstWord(ctx, id, q)
+		if word != NoSeat {
+			c.keepTo(node) // Others may be a block behind it.
+		}
+		q.Height = c.Newest().Height
+		u, err := c.Reader(id.Key).update(ctx, q)
+		if err != nil || len(u.News) > 0 || c.Roster().LossAcceptedSince(epoch) { // Heights mean something else after a loss.
+			return err
+		}
+		if time.Now().Before(next) || word != NotYet {
+			c.shun(node)
+		}
+		if err := sleepUntil(ctx, next); err != nil {
+			return err
+		}
+	}
+}
+
+// firstWord waits for news at f+1 nodes, until one of them replies. A node that fails has said NoSeat.
+func (c *Client) firstWord(ctx context.Context, id device.Identity, q protocol.Query) (protocol.Node, Word) {
+	ctx, hangUp := context.WithTimeout(ctx, LongestCall+waitGrace)
+	defer hangUp()
+	type said struct {
+		node protocol.Node
+		word Word
+	}
+	roster := c.Roster()
+	committee := roster.Committee()
+	heard := make(chan said, committee.F()+1)
+	for _, i := range c.rank(committee)[:cap(heard)] {
+		node := committee.Nodes[i]
+		q.Node, q.Time = node.Key, c.ledgerTime()
+		wait := Wait{Query: protocol.SignQuery(roster.Ledger, id.Key, q), Until: UntilNews, For: LongestCall}
+		go func() {
+			advice, err := c.transport.Wait(ctx, node, wait)
+			if err != nil && ctx.Err() == nil {
+				c.shun(node)
+			}
+			heard <- said{node, advice.Word}
+		}()
+	}
+	first := <-heard
+	if first.word == NotYet { // The rest are about to say so too, and hanging up would cost their connections.
+		defer time.AfterFunc(newsPause, hangUp).Stop()
+		for range committee.F() {
+			if other := <-heard; other.word == ReadNow {
+				return other.node, other.word
+			}
+		}
+	}
+	return first.node, first.word
+}
