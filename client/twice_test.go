@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -10,6 +9,8 @@ import (
 
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -143,11 +144,50 @@ func TestANewPhoneRefundsWhatItTookItselfWhateverThePayersClockSays(t *testing.T
 	fixture.Must(fresh.Pay(device.Refunding(sale.Received)))
 }
 
-// A sync moves entries from the log to the table.
+// An overtaken folder runs something as soon as another program could, once its table has next been read.
+type overtaken struct {
+	device.Home
+	by           func()
+	locked, read bool
+}
+
+func (o *overtaken) Lock() ([][]byte, bool, error) { o.locked = true; return o.Home.Lock() }
+func (o *overtaken) Unlock()                       { o.Home.Unlock(); o.locked = false; o.overtake() }
+func (o *overtaken) Store() ordered.Store          { return o }
+func (o *overtaken) View(f func(ordered.Reader) error) error {
+	return o.Update(func(w ordered.Writer) error { return f(w) })
+}
+
+func (o *overtaken) Update(f func(ordered.Writer) error) error {
+	defer o.overtake()
+	o.read = o.by != nil
+	return o.Home.Store().Update(f)
+}
+
+func (o *overtaken) overtake() {
+	if by := o.by; by != nil && o.read && !o.locked {
+		o.by = nil
+		by()
+	}
+}
+
+// A payment searches both the table and the log, and a sync moves entries from the one to the other.
 func TestASyncDuringAPaymentNeitherStopsItNorHidesAnEarlierOne(t *testing.T) {
 	for _, want := range []protocol.Code{protocol.OK, device.AlreadyPaid} {
 		n := newNetwork(t)
 		phone, shop := n.openCounters(1000_00, 1)[0], n.newMember(0)
+		dir, config := t.TempDir(), n.config()
+		config.Light = false
+		home, otherProgram := &overtaken{Home: folder.Open(dir)}, phone
+		records, _, _ := phone.memory.Clone().Lock()
+		_, _, err := home.Lock()
+		require.NoError(t, err)
+		for _, record := range records {
+			require.NoError(t, home.Append(record))
+		}
+		home.Unlock()
+		phone.Device = fixture.Must(device.Open(home, config))
+		otherProgram.Device = fixture.Must(device.Open(&overtaken{Home: folder.Open(dir)}, config))
 		bill := fixture.Must(readRequest(phone.Device, fixture.Must(invoice(shop.Device, 40_00, false)))).Bill
 		if want == device.AlreadyPaid {
 			fixture.Must(phone.Pay(bill))
@@ -155,10 +195,9 @@ func TestASyncDuringAPaymentNeitherStopsItNorHidesAnEarlierOne(t *testing.T) {
 		for range 101 {
 			fixture.Must(phone.Spend(device.Bill{To: shop.account(), Amount: 1}))
 		}
-		var syncing sync.WaitGroup
-		syncing.Go(func() { phone.visit() })
+		home.by = func() { otherProgram.visit() }
 		fixture.WantCode(t, errOf(phone.Pay(bill)), want)
-		syncing.Wait()
+		require.Nil(t, home.by, "the sync never ran")
 	}
 }
 
