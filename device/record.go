@@ -36,7 +36,7 @@ const (
 	partLatestPaid              // the state's latestPaid
 	partNamed                   // an answerHeader, then blobs: the receipt, the bill's digest
 	partNamesMoved              // nothing
-	partTableVersion            // the state's tableVersion
+	partTableVersion            // the numbers of a sales.Reach
 	partNameUsed                // a name's fingerprint
 )
 
@@ -247,7 +247,7 @@ func (s *state) readPart(c *codec.Codec) {
 	case partNamesMoved:
 		s.namesMoved = true
 	case partTableVersion:
-		s.tableVersion = uint64(readNumber(c))
+		s.noted.Version, s.noted.Billed = uint64(readNumber(c)), readNumber(c)
 	case partReceived, partForgotten, partRival, partAnswer, partPaged, partShelved, partWaits, partCounted:
 		s.readOldPart(kind[0], c)
 	case partTurns:

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"math/bits"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -24,10 +25,10 @@ type state struct {
 
 	usedNames  []int64 // the fingerprints of those that are not Brief
 	namesMoved bool    // the table has some of the answers
-	// tableVersion is the table's Version as the record has it, and reached as this program last saw it.
-	tableVersion, reached uint64
-	recorded              uint64    // the table has taken in the log up to here, during this operation
-	old                   *version1 // nil once it is upgraded
+	// noted is the table's Reach as the record has it, and reached as this program last saw it.
+	noted, reached sales.Reach
+	recorded       uint64    // the table has taken in the log up to here, during this operation
+	old            *version1 // nil once it is upgraded
 
 	unsaved    []byte // the record that the operation under way will write
 	rewrite    bool   // it has changed more than unsaved says

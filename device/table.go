@@ -86,8 +86,8 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 			Owner:      protocol.PublicKey(d.Key[ed25519.SeedSize:]), Account: d.Account, Device: d.Device, Log: (*ownPayments)(&d.state),
 			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window, DropLines: d.config.DropLines,
 		})
-		if t.Version < d.tableVersion { // it has been deleted, or put back from a backup
-			t.Lose(d.tableVersion)
+		if t.Version < d.noted.Version { // it has been deleted, or put back from a backup
+			t.Lose(d.noted)
 		}
 		if t.JustLost() {
 			d.damage = max(d.damage, noticed)
@@ -97,7 +97,7 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 		return nil
 	})
 	if err == nil && d.old == nil {
-		d.reached = t.Version
+		d.reached = t.Reach
 	}
 	return err
 }
@@ -109,18 +109,19 @@ func (d *Device) followTable() {
 	if d.trim(d.recorded); d.log.base.Seq > base {
 		d.noteCore()
 	}
-	if d.recorded = 0; d.reached > d.tableVersion {
-		d.tableVersion = d.reached
+	reach := sales.Reach{Version: max(d.noted.Version, d.reached.Version), Billed: max(d.noted.Billed, d.reached.Billed)}
+	if d.recorded = 0; reach != d.noted {
+		d.noted = reach
 		d.unsaved = d.appendVersion(d.unsaved)
 	}
 	_ = d.save()
 }
 
 func (s *state) appendVersion(b []byte) []byte {
-	if s.tableVersion == 0 {
+	if s.noted == (sales.Reach{}) {
 		return b
 	}
-	return appendNumber(append(b, partTableVersion), int64(s.tableVersion))
+	return appendNumber(appendNumber(append(b, partTableVersion), int64(s.noted.Version)), s.noted.Billed)
 }
 
 // ownPayments implements sales.Log.

@@ -243,6 +243,24 @@ func TestATillWhoseTableIsGoneOrOlderSaysSoAndCallsNoEarlierReceiptGood(t *testi
 	}
 }
 
+func TestATillWhoseTableIsGoneDoubtsOnlyRequestsThatMayHaveBeenPaid(t *testing.T) {
+	c, payer, shop := newPair(t)
+	sell := func() string {
+		c.Pass(time.Hour)
+		shop.sync()
+		return fixture.Must(payer.payPart(fixture.Must(shop.Invoice(7)), 7)).Receipt
+	}
+	taken, fresh := sell(), sell()
+	shop.expectReceive(taken, protocol.OK)
+	shop.memory.Rows = nil
+	shop.restart()
+	shop.expectPending(taken, RestoredCopy)
+	require.Equal(t, Saved, fixture.Must(shop.Receive(fresh)).Progress)
+	shop.memory.Rows = nil
+	shop.restart()
+	shop.expectPending(fresh, RestoredCopy)
+}
+
 func TestAfterALossAnOldPartIsPaidOnlyIfTheHistoryHasIt(t *testing.T) {
 	s, ref := oldPart(t)
 	s.shop.sync()

@@ -37,6 +37,8 @@ These demands changed:
 - In `client/rush_test.go`, a device that is back for a receipt must now read, where it had to refrain. So must one on a slow link with no crowd.
 - The test of bug 884 allows two pages of any kind, where it allowed no old page.
 
+The first and the third have since got their demands back.
+
 The outside checks are stricter than before, but some refusals still need no cause in the record:
 
 - A handover's `node_not_ready`, `node_catching_up` and `not_cleared` are excused by their code. Only the deadline bounds them.

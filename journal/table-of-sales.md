@@ -29,7 +29,7 @@ Nothing was indexed. In Chromium at a quarter of its speed, a till whose account
 
 - We meant to cache a long receipt's stretches. They are counted back from the payment, and sign its total, so each differs from the last receipt's.
 - A request's row was first dated by the till's last sync. A till that had been offline for two weeks then dropped its new requests at the next sync.
-- After damage, a till first doubted every receipt whose grant was older, which is every customer for up to two weeks. A request that was made since is now exempt.
+- After damage, a till first doubted every receipt whose grant was older, which is every customer for up to two weeks. A request that was made since is exempt. That still doubted the sale under way, which release 1.0.0 called good, so the log now notes the date of the latest request that has had a payment, and later ones are exempt too.
 - We hid an open bill if the statement lacked its parts, as the old code did by accident. Tidying then took the bill for closed, and dropped it.
 
 - A refusal was first final until the next loss. But a device that was unknown can regain its number, and its sales are then paid. A line with a later stamp now voids the refusal. A model's review of the real programs found this.

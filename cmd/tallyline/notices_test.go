@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,8 +21,8 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
-// tillWithATable makes a folder whose table has an old part of a bill.
-func tillWithATable(t *testing.T) (dir string, payHalf func(request string) string) {
+// tillWithATable makes a folder whose table has an old part of a bill, and returns a receipt for part of a new one.
+func tillWithATable(t *testing.T) (dir, receipt string) {
 	c, dir := ledgertest.New(t), t.TempDir()
 	nodes := client.New(c.Roster(), clienttest.Nodes{Committee: c}, client.Options{})
 	open := func(storage device.Home) *device.Device {
@@ -31,19 +32,20 @@ func tillWithATable(t *testing.T) (dir string, payHalf func(request string) stri
 	}
 	till, payer := open(folder.Open(dir)), open(new(device.Memory))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, charterName), fixture.Must(json.Marshal(c.Roster().Charter)), 0o600))
-	payHalf = func(request string) string {
+	payHalf := func() string {
 		for _, d := range []*device.Device{till, payer, till} {
 			fixture.Must(nodes.Sync(t.Context(), d, 10_00))
 		}
-		bill := fixture.Must(device.ParseInvoice(c.Roster().Ledger, request))
+		bill := fixture.Must(device.ParseInvoice(c.Roster().Ledger, fixture.Must(till.Invoice(10_00))))
 		bill.Amount /= 2
 		return fixture.Must(payer.Pay(bill)).Receipt
 	}
-	fixture.Must(till.Receive(payHalf(fixture.Must(till.Invoice(10_00)))))
+	fixture.Must(till.Receive(payHalf()))
 	require.Len(t, fixture.Must(nodes.Exchange(t.Context(), till, client.Plan{Why: client.Urgent, ReceiptsOnly: true})).Paid, 1)
 	c.Pass(2 * ledgertest.Lifetime)
+	receipt = payHalf()
 	require.FileExists(t, filepath.Join(dir, folder.TableName))
-	return dir, payHalf
+	return dir, receipt
 }
 
 func TestTheCommandsGoOnAndWarnWhateverHasBecomeOfTheTable(t *testing.T) {
@@ -52,10 +54,11 @@ func TestTheCommandsGoOnAndWarnWhateverHasBecomeOfTheTable(t *testing.T) {
 		"gone":      os.RemoveAll,
 		"emptied":   func(table string) error { return os.Truncate(table, 0) },
 		"cut short": func(table string) error { return os.Truncate(table, 20) },
+		"no file":   func(table string) error { return errors.Join(os.Remove(table), os.Mkdir(table, 0o700)) },
 		"rubbish":   func(table string) error { return os.WriteFile(table, bytes.Repeat([]byte("rubbish"), 10_000), 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			dir, payHalf := tillWithATable(t)
+			dir, receipt := tillWithATable(t)
 			if lose != nil {
 				require.NoError(t, lose(filepath.Join(dir, folder.TableName)))
 			}
@@ -68,7 +71,6 @@ func TestTheCommandsGoOnAndWarnWhateverHasBecomeOfTheTable(t *testing.T) {
 				require.NoError(t, cmd.Execute())
 				return out.String()
 			}
-			receipt := payHalf(strings.Fields(run(requestCommand(), "10.00"))[0])
 			received := run(receiveCommand(), "--json", receipt)
 			require.Contains(t, received, `"due"`)
 			for _, text := range []string{received, run(paymentsCommand(), "--json")} {

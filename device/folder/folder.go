@@ -224,7 +224,11 @@ func (s *Storage) Mend(fill func(ordered.Store) error) error {
 	if err := errors.Join(os.RemoveAll(fresh), fill(boltfile.Open(fresh))); err != nil {
 		return err
 	}
-	_ = os.Link(table, fmt.Sprintf("%s.damaged-%d", table, time.Now().Unix())) // not every file system can
+	keep := os.Link // which not every file system can
+	if info, err := os.Stat(table); err == nil && info.IsDir() {
+		keep = os.Rename
+	}
+	_ = keep(table, fmt.Sprintf("%s.damaged-%d", table, time.Now().Unix()))
 	if err := os.Rename(fresh, table); err != nil {
 		return err
 	}

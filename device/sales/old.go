@@ -155,7 +155,7 @@ const oldNumbers = 1 << 46
 func (o *Old) CopyTo(transact func(func(*Table)) error) (err error) {
 	defer ordered.Recover(&err)
 	c := &copying{Old: o, transact: transact, dates: map[string]string{}, below: Gap{next: oldNumbers}}
-	c.do(func(t *Table) { t.last, t.Version = oldNumbers, 1 })
+	c.do(func(t *Table) { t.last, t.Reach = oldNumbers, Reach{1, t.Heard.Std().Unix()} })
 	c.texts("dates", false, func(key, text string) { c.dates[key] = text })
 	c.copyReceipts()
 	c.texts("notes", false, func(key, note string) {

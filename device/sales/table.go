@@ -47,11 +47,16 @@ type Table struct {
 	buffer []byte
 }
 
+// A Reach says how far a table has got. Its device notes that elsewhere, and so can tell what a damaged table may have forgotten.
+type Reach struct {
+	Version uint64 // counts the transactions that wrote what cannot be fetched again
+	Billed  int64  // the latest BilledSince of the device's requests that have had a payment
+}
+
 // A head is the one row that every transaction reads.
 type head struct {
 	owner protocol.PublicKey
-	// Version counts the transactions that wrote what cannot be fetched again.
-	Version uint64
+	Reach
 	// The indexes and totals follow from this standpoint, and from Statement.Epoch.
 	dropped, atHome bool
 
@@ -65,6 +70,7 @@ type head struct {
 	// lostAt is a certified time by which the table had lost rows, or else never, or notYet until one is known.
 	lostAt      protocol.Time
 	lostVersion uint64 // the first after that
+	lostBilled  int64  // no payment of a later request was among those rows
 	Statement
 }
 
@@ -85,6 +91,7 @@ func (h *head) walk(c *codec.Codec) {
 	codec.Signed(c, &h.rows, &h.Waiting)
 	codec.Signed(c, &h.Arriving)
 	codec.Signed(c, &h.lostAt)
+	codec.Signed(c, &h.Billed, &h.lostBilled)
 	h.Statement.walk(c)
 }
 
@@ -113,9 +120,10 @@ func (t *Table) Close() {
 	}
 }
 
-// Lose notes that the table is older than a Version that its device has seen. It may lack receipts that were taken.
-func (t *Table) Lose(version uint64) {
-	t.lostAt, t.Version, t.lostVersion = notYet, version+1, version+1
+// Lose notes that the table has not got as far as its device has seen. It may lack receipts that were taken.
+func (t *Table) Lose(seen Reach) {
+	t.Reach = Reach{seen.Version + 1, max(t.Billed, seen.Billed)}
+	t.lostAt, t.lostVersion, t.lostBilled = notYet, t.Version, t.Billed
 	t.doubtOpen()
 }
 
@@ -220,6 +228,9 @@ func (t *Table) add(s *Sale) {
 		}
 		if s.billed() && NamesTill(s.Ref) && t.glance(s.To, FirstRef(s.Ref)).parts > 0 {
 			s.Marks |= Follows
+		}
+		if TillOf(s.Ref) == t.Device {
+			t.Billed = max(t.Billed, BilledSince(s.Ref))
 		}
 	}
 	t.added++

@@ -131,7 +131,7 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 		}
 	}
 	find(OldPayment, old)
-	find(TillCopied, t.lostAt != never && c.Grant.Outcome.Time <= t.lostAt && t.bill(s.To, FirstRef(s.Ref)).after != t.lostVersion)
+	find(TillCopied, t.mayHaveForgotten(s, c.Grant.Outcome.Time))
 	find(BeyondTerms, c.Most > 0 && t.unconfirmedWith(s) > c.Most)
 	find(Exposed, t.exposed(s))
 	if len(receipt.Stretches) > 0 {
@@ -152,6 +152,15 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 		h.unchecked = short.Encode()
 	}
 	return s, h, old
+}
+
+// mayHaveForgotten reports whether a payment, under a grant from some time, could have been among rows that the table has lost.
+func (t *Table) mayHaveForgotten(s *Sale, granted protocol.Time) bool {
+	if t.lostAt == never || granted > t.lostAt {
+		return false
+	}
+	newer := TillOf(s.Ref) == t.Device && BilledSince(s.Ref) > t.lostBilled
+	return !newer && t.bill(s.To, FirstRef(s.Ref)).after != t.lostVersion
 }
 
 // unconfirmedWith adds to a payment the unconfirmed parts of the same bill.

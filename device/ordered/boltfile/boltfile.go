@@ -71,6 +71,8 @@ func (s *file) begin(t *transaction, writes bool) (err error) {
 		}
 	} else if err == nil && info.Size() == 0 { // bbolt would start afresh
 		return damaged("the file is empty")
+	} else if err == nil && info.IsDir() {
+		return damaged("a folder is in the file's place")
 	}
 	keepFile := func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
 		t.file, err = os.OpenFile(name, flag, mode)

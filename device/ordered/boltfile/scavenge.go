@@ -18,7 +18,11 @@ func (s *file) Scavenge(visit func(key, value []byte)) {
 		return
 	}
 	defer f.Close()
-	size, _ := f.Seek(0, io.SeekEnd)
+	info, err := f.Stat()
+	if err != nil {
+		return
+	}
+	size := info.Size()
 	for page := int64(0); page < size; page += leastPage {
 		elements := bufio.NewReader(io.NewSectionReader(f, page+headSize, size))
 		for at, misses := page+headSize, 0; misses < 2; at += elementSize { // one miss may be the damage, but two are the end
