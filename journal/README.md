@@ -44,7 +44,6 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
 | [One history](one-history.md) | The command line and the wallet share the wallet's paged copy of the statement. |
 | [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |
-| [Power cuts on Apple's devices](apple-power-cuts.md) | What Safari can and cannot promise of a saved payment. |
 | [Tables](tables.md) | One reader finds the separator by the headings, and refuses what is ambiguous. One writer formats each cell by its type. |
 
 ## The committee

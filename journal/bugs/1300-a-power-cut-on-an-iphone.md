@@ -1,4 +1,8 @@
-# A power cut on an iPhone
+Status: open
+
+Found by: a model, by reading.
+
+# 1300: A power cut on an iPhone may lose the newest payment
 
 The wallet shows a receipt once IndexedDB has completed a `strict` transaction. We asked whether that survives a power cut on Apple's devices. All of this was read, and none of it was tried.
 
@@ -11,4 +15,6 @@ The wallet shows a receipt once IndexedDB has completed a `strict` transaction. 
 | Wait before showing the receipt | No time is known to be enough, and every payment would pay for it. |
 | Notice the lost record afterwards | The note that would show it goes through the same cache. |
 
-So a page cannot close the gap, and [the wallet's limits](../docs/wallet.md#limits) state it. A killed app is not affected. If the newest payment is lost, the next one takes its number, and the committee treats the device as one that has forked its log.
+So we know no way for a page to close the gap. The wallet's promise stands, and this is a breach of it. A killed app is not affected. If the newest payment is lost, the next one takes its number, and the committee treats the device as one that has forked its log.
+
+**Test.** None, since it needs an Apple device whose power can be cut.
