@@ -93,8 +93,8 @@ func TestTheRunbookRecoversFromLostEnginesAndThenFromLostArchives(t *testing.T) 
 	w.launch()
 	w.says(w.refused("too_few_archives", "committee recover STEWARD --draft probe.json").Message, "n0, n1", "--accept-loss")
 	w.operateAll("freeze --dir nodes/%d 1")
-	w.says(w.text("committee recover STEWARD --accept-loss --draft spare.json"), "no node names a mirror")
-	w.recover(1, "second.json", "--accept-loss")
+	w.says(w.refused("too_few_archives", "committee recover STEWARD --accept-loss --draft spare.json").Message, "no node names a mirror")
+	w.recover(1, "second.json", "--accept-loss --without-mirrors")
 	w.says(w.text("order show CHARTER second.json"), "from block ", "LOSING", "n0, n1, n2, n3")
 	w.do("pay --device ada %s 4", shop)
 	w.do("sync --device ada")
@@ -128,7 +128,7 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 		return bytes.Count(out, []byte(`"rolled_back"`)) >= len(w.Nodes)
 	})
 	w.refused("too_few_archives", "committee recover STEWARD --draft safe.json")
-	w.recover(0, "loss.json", "--accept-loss")
+	w.recover(0, "loss.json", "--accept-loss --without-mirrors")
 	w.equal("the last entry confirmed", w.do("sync --device ada").Confirmed, 2)
 	w.equal("the shop's balance", w.do("balance --device shop").Balance, 300)
 
@@ -158,7 +158,7 @@ func TestLong_RepeatingTheStepsOfARecoveryChangesNothing(t *testing.T) {
 	w := foundedWorld(t)
 	w.Kill()
 	w.operateAll("restored --dir nodes/%d")
-	w.recover(0, "order.json", "--accept-loss")
+	w.recover(0, "order.json", "--accept-loss --without-mirrors")
 
 	w.operateAll("freeze --dir nodes/%d 0")
 	w.Kill()
@@ -207,7 +207,7 @@ func TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember(t *testing.T) {
 	w.clone("nodes", "snapshot")
 	recoverAndOpen := func(order, name string) string {
 		w.operateAll("restored --dir nodes/%d")
-		w.recover(0, order, "--accept-loss")
+		w.recover(0, order, "--accept-loss --without-mirrors")
 		return w.do("account open STEWARD --key ben.key --name %s --limit 100 --recovery %[1]s.key", name).Account
 	}
 	ada := recoverAndOpen("first.json", "Ada")
@@ -273,7 +273,7 @@ func TestLong_ALostMemberGetsHerNumbersBackWithWhatWasPaidToThem(t *testing.T) {
 
 	w.putBack()
 	w.operateAll("restored --dir nodes/%d")
-	w.recover(0, "loss.json", "--accept-loss")
+	w.recover(0, "loss.json", "--accept-loss --without-mirrors")
 	newcomer := w.do(open+"%s --recovery newcomer-recovery.key", "Newcomer").Account
 	w.equal("the newcomer has Zoe's number", newcomer == zoe, false)
 	w.do("device add CHARTER --recovery newcomer-recovery.key --device newcomer")

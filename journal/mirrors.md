@@ -35,4 +35,7 @@ The whole burst, a thin line and a real second machine were not measured, and th
 We assumed that it was enough for frozen nodes to fetch from the mirror. But seven empty nodes are level at once, at block 0. If the mirror was slow or out of reach for a second, the stewards would get a draft that gave up the whole ledger.
 Frozen nodes now report their mirrors' heights, and the draft waits unless it is given `--without-mirrors`. A liar can make it wait, and is named.
 
+Backups from before a mirror was let in do not name it, and a review recovered from such backups and gave up all that the mirror held. Our first answer was a warning in the draft, which left the loss as the default.
+An accepted loss is now refused until a node names a mirror, or the stewards say that they have none. We weighed naming mirrors in the bylaws, but an old backup would lack that handover too.
+
 The test of that disaster first used devices that keep no confirmed entry, and they were `stranded`. Even a second's loss is mended only by the payers, from the last 100 or 200 entries that real devices keep.

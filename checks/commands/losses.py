@@ -51,7 +51,7 @@ class Story(Person):
             self.w.must(["freeze", "--dir", f"node{i}", str(self.epoch)], program="tallyline-node")
         self.start()
         order = self.fresh("recover") + ".json"
-        self.w.must(["committee", "recover", "--accept-loss", "--draft", order, *STEWARDS])
+        self.w.must(["committee", "recover", "--accept-loss", "--without-mirrors", "--draft", order, *STEWARDS])
         if again:
             said = self.w.run(["order", "submit", self.recovery, "--timeout", "5s", *STEWARDS]) or {}
             if "error" not in said or "restarted since the draft" not in said["message"]:  # A timeout has the same code, and shows nothing.

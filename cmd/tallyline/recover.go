@@ -34,9 +34,9 @@ confirmed and that no archive holds are then lost; read the runbook first.`,
 	var terms steward.Terms
 	cmd.Flags().BoolVar(&terms.AcceptLoss, "accept-loss", false, "go on although confirmations may be lost")
 	cmd.Flags().StringArrayVar(&terms.Without, "without", nil, "the `NAME` of a node that will not take part")
-	// --without-mirrors lets a recovery go on when a mirror is gone. It is off since the mirror may alone hold confirmed
-	// blocks. Turn it on once that mirror is known to be lost (journal/mirrors.md).
-	cmd.Flags().BoolVar(&terms.WithoutMirrors, "without-mirrors", false, "do not wait for the blocks of a mirror that is ahead, or out of reach")
+	// --without-mirrors lets a recovery go on with no mirror. It is off since a mirror may alone hold confirmed
+	// blocks. Turn it on if there never was one, or it is known to be lost (journal/mirrors.md).
+	cmd.Flags().BoolVar(&terms.WithoutMirrors, "without-mirrors", false, "go on though there is no mirror, or it is ahead or out of reach")
 	cli.Require(cmd, "draft")
 	return online(cmd, byStewards, func(s *session, _ []string) (cli.Result, error) {
 		transport := dial.New(dial.Options{})
@@ -45,15 +45,15 @@ confirmed and that no archive holds are then lost; read the runbook first.`,
 		if s.keep(roster); err != nil {
 			return nil, err
 		}
+		// Only config.json knows of a mirror, and a node may have been restored with an older one.
+		if terms.AcceptLoss && !terms.WithoutMirrors && !steward.SurveyArchives(s.ctx, transport, roster, terms.Without...).HasMirror() {
+			return nil, cli.Errorf(steward.TooFewArchives, "no node names a mirror, so this order would give up any blocks that only a mirror has; "+
+				"put the mirror in a node's config.json and restart that node, or add --without-mirrors if you have none")
+		}
 		// It never expires, so it needs no date from a committee that cannot answer.
 		file := &orderFile{s.flags.draft, roster, steward.Draft(action, time.Now())}
 		file.orders.Sign(roster.Ledger, s.keys...)
-		summary := file.summary()
-		if terms.AcceptLoss && !terms.WithoutMirrors && !steward.SurveyArchives(s.ctx, transport, roster, terms.Without...).HasMirror() {
-			summary.Warning = "no node names a mirror, so this order gives up any blocks that only a mirror has. " +
-				"If you keep one, do not pass this draft on: put the mirror in a node's config.json, restart that node, and draft again"
-		}
-		return summary, file.create()
+		return file.summary(), file.create()
 	})
 }
 
