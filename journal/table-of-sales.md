@@ -62,3 +62,7 @@ We also wanted fewer lines, and have a third more. About 1,400 are the ordered s
 - A receipt has one copy. Damage to that very row, or to its hand-in, leaves the sale to be paid when its payer syncs.
 - A table that cannot be opened for another reason than damage, such as its file's owner, fails a sync.
 - A shop's service will need an index by order of change, for events after a cursor.
+
+## A test that raced the wallet's timer
+
+`TestLong_ANewTillOfAnOldAccount…` failed once at 066b2d37. It waited 90 s for a routine sync that is 30 to 90 s away. With the longest rest forced it failed every time, so e9e963cc lets it wait for that rest as well.

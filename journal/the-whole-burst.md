@@ -49,6 +49,30 @@ and the record was never checked. The figures here are from the nodes' metrics, 
 ## What followed
 
 The crash is fixed, and the lab may use two thirds of the machine's memory, where it had half. With the table of sales, a device that is put away with 500 receipts takes 38 KB, where it took about 65.
-[The lobby's page](lobby.md) has the changes to how devices wait. None of this has been measured at full size.
+[The lobby's page](lobby.md) has the changes to how devices wait.
 
 In the set-up, the lab deals out the receipts on one thread, and the machine waited 15 s for that. We left it.
+
+## A quarter of it, old against new
+
+`reconnect.json --scale 0.25 --node-rtt 30ms` on an idle 32-core machine, in three alternating runs of each commit, each with its own lab. These are medians, and measure all the changes together.
+
+| | Last receipt | Connections | Wait, p99 | Informed, p99 | The largest node's CPU; memory |
+|---|---|---|---|---|---|
+| 8af5801a | 121.9 s | 3.50 | 584 ms | 808 ms | 396 s; 2,015 MB |
+| f6ab11d4 | 25.7 s | 1.01 | 482 ms | 675 ms | 219 s; 943 MB |
+
+The old build broke `receipts_settle` in two runs, and the new one broke nothing. But the new one handed in 40% more receipts.
+
+## The second whole run
+
+Seed 730291 at 7021b254, which has the lobby's pacing and the table of sales. Compilers had four of the cores, at the lowest priority. **Every promise held, and two targets were missed.**
+
+| | Target | Measured |
+|---|---|---|
+| The wait; until informed (p99) | 600 ms; 1 s | **605 ms**; 805 ms |
+| The last receipt | 30 s | **94.3 s** |
+| Connections for each device | 3 | 2.82 |
+| A node's memory | 3 GiB | 1.46 GiB |
+
+A node took 1,120 s of CPU and 5.2 GiB of disk, and the devices 5,008 s and 52 GiB of memory.

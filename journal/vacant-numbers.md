@@ -41,3 +41,7 @@ A device's number is different, since its member orders it alone. So nodes verif
 - Under version 1 of the rules nothing is skipped, since its blocks must replay as they did.
 
 An export takes one more query for each vacant number that has been paid.
+
+## Memory
+
+Seed 3 of the simulation passed its bound on memory at 428ad6bc. A heap profile showed that each generation of the index kept room for every account's number, vacant ones too. 066b2d37 mended that, and left the bound and the seed alone.
