@@ -108,7 +108,11 @@ func distinctName(name string, devices []protocol.DeviceView) string {
 	}
 	for n := 2; name != "" && slices.ContainsFunc(devices, taken); n++ {
 		number := fmt.Sprintf(" %d", n)
-		distinct = Clip(name, protocol.MaxNameBytes-len(number)) + number
+		if len(name) <= protocol.MaxNameBytes { // It must stay so, for the rules may allow no more.
+			distinct = Clip(name, protocol.MaxNameBytes-len(number)) + number
+		} else {
+			distinct = strings.TrimPrefix(protocol.FitName(number+name, protocol.NewestRules), number) + number
+		}
 	}
 	return distinct
 }

@@ -34,7 +34,7 @@ func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward
 // give is SubmitOrder. fresh says that the order has only just been drafted, so that nobody can have an old answer to it.
 func (c *Client) give(ctx context.Context, order *protocol.Order, fresh bool, steward []ed25519.PrivateKey) (*protocol.Confirmation, error) {
 	ledger := c.Roster().Ledger
-	if err := order.Check(ledger); err != nil {
+	if err := cmp.Or(c.CheckNames(order), order.Check(ledger)); err != nil {
 		return nil, err
 	}
 	dating := ctx
@@ -70,6 +70,16 @@ func (c *Client) give(ctx context.Context, order *protocol.Order, fresh bool, st
 		return f, c.awaitEpoch(ctx, order.Action.Committee.Epoch)
 	}
 	return f, f.Result.Code.Err()
+}
+
+// CheckNames refuses orders with a name that the rules in force have no room for. A client that has not heard from the committee cannot tell.
+func (c *Client) CheckNames(orders ...*protocol.Order) (err error) {
+	for _, order := range orders {
+		if err == nil && c.Newest().Height > 0 {
+			err = order.Action.CheckNames(c.Roster().Committee().Rules)
+		}
+	}
+	return err
 }
 
 // submitOrder is Submit for an order. A single key's success may be older than a handover that made

@@ -146,6 +146,7 @@ func (r Reader) update(ctx context.Context, q protocol.Query) (u *protocol.Updat
 func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*protocol.Roster, *protocol.Query, []byte) (T, error)) (answer T, err error) {
 	c := r.client
 	q.Key, q.Alone = protocol.PublicKeyOf(r.key), r.node != nil
+	q.LongTexts = q.Kind.HasTexts() && c.Roster().Committee().Rules >= 2
 	call := func(ctx context.Context, node protocol.Node) (answer T, _ string, err error) {
 		q := q
 		q.Node, q.Time = node.Key, c.ledgerTime()

@@ -10,12 +10,12 @@ import (
 // Tidy makes a name or a note fit to keep and show. It may be a stranger's, so it
 // loses the invisible characters with which text can pass for other text.
 func Tidy(text string) string {
-	return Clip(strings.Map(func(r rune) rune {
-		if !unicode.IsPrint(r) {
+	return protocol.FitName(strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) && !unicode.Is(unicode.Join_Control, r) { // Persian and Sinhala are spelt with those
 			return -1
 		}
 		return r
-	}, strings.TrimSpace(text)), protocol.MaxNameBytes)
+	}, strings.TrimSpace(text)), protocol.NewestRules)
 }
 
 // Clip cuts a text to at most a number of bytes, and never within a character.

@@ -31,6 +31,22 @@ With `reconnect.json` at a hundredth of its size, in 18 s, every device is a til
 | Tills ask for names and the list | 12,518 | 207 ms | 315 ms | 203 s |
 | They do not | 11,092 | 205 ms | 317 ms | 203 s |
 
+## Names of 64 letters
+
+The limit was 64 bytes, which stopped an import at a name of 22 Thai or 33 Russian letters. Release 1.0.0 refuses to decode a longer text, and a name is in every standing, so in every receipt.
+
+| Option | A till of 1.0.0 | Cost |
+|---|---|---|
+| a longer name in the standing | cannot read the receipt, and that member's own old wallet cannot sync | |
+| only the start of the name in the standing | works | no till ever shows the whole name |
+| **the start in the standing, and the rest in an odd field of the result** | works, and shows the start | the rest of the name, and 5 or 6 bytes |
+
+The names in an update could have gone into its extension in the same way, but that holds 4 KB, and an update may name 2,000 accounts. So the asker says that it reads long texts.
+A card has one name. Signing both would add 197 bytes to every request, so an old payer sees only the number of a payee whose name is long and whose wallet is new.
+
+The ledger's rule is in bytes. Counting letters needs Unicode's tables, which differ between releases of Go, and two nodes must never differ about an order.
+Stewards and nodes keep 64 bytes, since their names are in handovers, which every old wallet must follow.
+
 ## The list
 
 It lists a barred or lost device only while that device's last grant could still pass. `BenchmarkStoppedSince` assumes that each of 900,000 devices is lost or

@@ -36,7 +36,7 @@ func (o *Origin) UnmarshalText(text []byte) error { return fromHex(o[:], text) }
 // OriginOf returns the origin of an account that is opened with a name and a recovery key. It shows payees no key.
 func OriginOf(ledger Hash, name string, recovery PublicKey) Origin {
 	hash := HashOf(purpose("origin").tagged(ledger, func(c *codec.Codec) {
-		walkText(c, &name, MaxNameBytes)
+		walkText(c, &name, MaxLongNameBytes)
 		c.Fixed(recovery[:])
 	}))
 	return Origin(hash[:])

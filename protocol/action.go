@@ -335,7 +335,7 @@ func deviceField(a *Action, c *codec.Codec)      { codec.Number(c, &a.Device) }
 func amountField(a *Action, c *codec.Codec)      { walkAmount(c, &a.Amount) }
 func firstField(a *Action, c *codec.Codec)       { codec.Number(c, &a.First) }
 func keyField(a *Action, c *codec.Codec)         { c.Fixed(a.Key[:]) }
-func nameField(a *Action, c *codec.Codec)        { walkText(c, &a.Name, MaxNameBytes) }
+func nameField(a *Action, c *codec.Codec)        { walkText(c, &a.Name, MaxLongNameBytes) }
 func recoveryKeyField(a *Action, c *codec.Codec) { c.Fixed(a.Recovery[:]) }
 func receiveOnlyField(a *Action, c *codec.Codec) { c.Flag(&a.ReceiveOnly) }
 func archivesField(a *Action, c *codec.Codec)    { codec.List(c, &a.Archives, MaxNodes, walkNode) }
@@ -360,13 +360,13 @@ func openingsField(a *Action, c *codec.Codec) {
 }
 
 func (o *Opening) walk(c *codec.Codec) {
-	walkText(c, &o.Name, MaxNameBytes)
+	walkText(c, &o.Name, MaxLongNameBytes)
 	walkAmount(c, &o.Limit)
 	c.Fixed(o.Recovery[:])
 	c.Flag(&o.Invited)
 	codec.List(c, &o.Devices, MaxDevices, func(e *Enrolment, c *codec.Codec) {
 		c.Fixed(e.Key[:])
-		walkText(c, &e.Name, MaxNameBytes)
+		walkText(c, &e.Name, MaxLongNameBytes)
 	})
 }
 

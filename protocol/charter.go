@@ -122,6 +122,9 @@ func (h *Charter) Sign(key ed25519.PrivateKey) {
 
 // CheckDraft is Check for a charter that too few stewards may have signed yet.
 func (h *Charter) CheckDraft() error {
+	if err := CheckShortName(h.Name); err != nil {
+		return err
+	}
 	if err := decode(encode(h.walk), new(Charter).walk); err != nil {
 		return err
 	}

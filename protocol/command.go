@@ -239,7 +239,7 @@ func (vr Verifier) verifyOrders(v *Verified) (err error) {
 }
 
 func (vr Verifier) verifyOrder(o *Order) (id Hash, err error) {
-	if spec, _ := o.Action.Kind.Spec(); spec.Since > vr.Rules {
+	if o.Action.rules() > vr.Rules {
 		return id, errLaterRules
 	}
 	if o.Action.AtOnce && vr.Rules >= 2 { // Nothing could tell whether a repeat of it was meant to decide the rates again.

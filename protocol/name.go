@@ -22,7 +22,7 @@ type NameCard struct {
 const NameCardLife = Period(365 * 24 * time.Hour / time.Millisecond)
 
 func (n *NameCard) walk(c *codec.Codec) {
-	walkText(c, &n.Name, MaxNameBytes)
+	walkText(c, &n.Name, MaxLongNameBytes)
 	codec.Number(c, &n.Epoch)
 	codec.List(c, &n.Votes, MaxNodes, (*Vote).walk)
 }
@@ -35,7 +35,7 @@ func (n *NameCard) Encode() []byte { return encode(n.walk) }
 func nameMessage(ledger Hash, account AccountID, name string, losses uint32) AnswerMessage {
 	return purpose("name").tagged(ledger, func(c *codec.Codec) {
 		codec.Number(c, &account)
-		if walkText(c, &name, MaxNameBytes); losses > 0 {
+		if walkText(c, &name, MaxLongNameBytes); losses > 0 {
 			codec.Number(c, &losses)
 		}
 	})
@@ -82,7 +82,7 @@ func (names *Names) walk(c *codec.Codec) {
 	codec.List(c, &accounts, MaxPage, func(id *AccountID, c *codec.Codec) {
 		codec.Step(c, id, previous)
 		name := (*names)[*id]
-		if walkText(c, &name, MaxNameBytes); c.Reading() {
+		if walkText(c, &name, MaxLongNameBytes); c.Reading() {
 			if *names == nil {
 				*names = Names{}
 			}

@@ -124,6 +124,9 @@ func (o *Order) SignedBy(key PublicKey) bool {
 // Check refuses an order that no node would read, or that has a bad signature.
 // It does not ask for any signature, nor judge who has signed.
 func (o *Order) Check(ledger Hash) error {
+	if err := o.Action.CheckNames(NewestRules); err != nil {
+		return err
+	}
 	if _, err := DecodeCommand(ledger, Command{Order: o}.Encode(ledger)); err != nil {
 		return err
 	}

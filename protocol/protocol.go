@@ -26,7 +26,7 @@ const (
 	MaxSegmentEntries = 1500      // two full segments fit in one accusation
 	MaxTailEntries    = 500       // earlier entries that a receipt carries
 	MaxRefBytes       = 32        // a spend's reference
-	MaxNameBytes      = 64        // the name of an account, device, node or steward
+	MaxNameBytes      = 64        // the name of a node or a steward; see longname.go for the others
 	MaxOpenings       = 400       // accounts that one order opens
 	MaxDevices        = 5         // devices in use on one account
 	MaxNodes          = 64

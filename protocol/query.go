@@ -30,6 +30,11 @@ const (
 	QueryReference QueryKind = "reference" // Cursor: the name that Action.Identity gives
 )
 
+// HasTexts reports whether the answer depends on Query.LongTexts.
+func (k QueryKind) HasTexts() bool {
+	return k == QueryUpdate || k == QueryStatement || k == QuerySpends || k == QueryName
+}
+
 // A Filter narrows QueryAccounts to accounts that may need a steward's eye.
 type Filter string
 
@@ -73,6 +78,8 @@ type Query struct {
 	// It is off since names lengthen the answer. Set it where a member will read the lines. Its
 	// gain was not measured (journal/names.md).
 	Named bool
+	// LongTexts says that the asker can read what version 2 of the rules has lengthened. Nodes of version 1 refuse it.
+	LongTexts bool
 	// StoppedSince, unless it is 0, asks an update for the devices that were barred or lost from then on.
 	StoppedSince Time
 
@@ -116,7 +123,7 @@ func (q *Query) walkSigned(c *codec.Codec) {
 	refuseUnless(c, q.Limit <= MaxPage, TooLarge, "the page is too long")
 	c.Flag(&q.Newest)
 	codec.Number(c, &q.Since)
-	walkText(c, &q.Search, MaxNameBytes)
+	walkText(c, &q.Search, MaxLongNameBytes)
 	walkText(c, (*string)(&q.Only), MaxNameBytes)
 	q.walkSpends(c)
 	codec.List(c, &q.ShortHashes, MaxPage, func(m *ShortHash, c *codec.Codec) { c.Fixed(m[:]) })
@@ -125,12 +132,12 @@ func (q *Query) walkSigned(c *codec.Codec) {
 		codec.List(c, &q.Shown, MaxShown, (*Shown).walk)
 		c.Require(len(q.Shown) == 0 || len(q.Shown) == len(q.ShortHashes), "show a receipt for every short hash, or for none")
 	}
-	c.Flag(&q.Named)
+	walkTwoFlags(c, &q.Named, &q.LongTexts)
 	codec.Number(c, &q.StoppedSince)
 	if q.Kind == QueryReport {
 		walkText(c, (*string)(&q.Report), MaxNameBytes)
 		walkText(c, (*string)(&q.Sort), MaxNameBytes)
-		codec.List(c, &q.Names, MaxPage, func(name *string, c *codec.Codec) { walkText(c, name, MaxNameBytes) })
+		codec.List(c, &q.Names, MaxPage, func(name *string, c *codec.Codec) { walkText(c, name, MaxLongNameBytes) })
 		codec.List(c, &q.Accounts, MaxPage, func(id *AccountID, c *codec.Codec) { codec.Number(c, id) })
 	}
 	c.Fixed(q.Node[:])

@@ -41,7 +41,7 @@ type Standing struct {
 	Device  DeviceID
 	Account AccountID
 	Key     PublicKey
-	Name    string // the account's, so that the proof of a grant also shows a payee who pays
+	Name    string // the account's, so that the proof of a grant also shows a payee who pays; see Result.Name
 
 	Tip     uint64    // its log is confirmed up to this entry
 	TipHead ShortHash // ShortHead of the head there; meaningless while Tip is 0

@@ -38,6 +38,9 @@ func keygenCommand() *cobra.Command {
 		Short: "Make a steward's key, on the steward's own machine",
 		Args:  cobra.NoArgs,
 		RunE: runE(func(*cobra.Command, []string) (cli.Result, error) {
+			if err := protocol.CheckShortName(made.Name); err != nil {
+				return nil, err
+			}
 			_, key, err := ed25519.GenerateKey(nil)
 			if err == nil {
 				err = keyfile.Write(made.KeyFile, keyfile.Steward, key)

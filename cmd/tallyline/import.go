@@ -68,6 +68,9 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 		if err != nil {
 			return nil, err
 		}
+		if job.list, err = job.list.Under(s.Roster().Committee().Rules); err != nil {
+			return nil, fmt.Errorf("%s: %w; nothing was imported", args[0], err)
+		}
 		if job.dir == "" {
 			job.dir = strings.TrimSuffix(args[0], filepath.Ext(args[0])) + ".import"
 		}

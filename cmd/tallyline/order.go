@@ -148,7 +148,7 @@ func (s *session) draft(actions ...protocol.Action) (orders steward.Orders, err 
 	for _, action := range actions {
 		orders = append(orders, steward.Draft(action, now)...)
 	}
-	return orders.After(s.Client), orders.Check(s.Roster().Ledger)
+	return orders.After(s.Client), cmp.Or(s.CheckNames(orders...), orders.Check(s.Roster().Ledger))
 }
 
 // passOn writes new orders to the file of --draft, or proposes them. If the steward's proposal of the same still

@@ -142,8 +142,8 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 	find(Short, !receipt.Whole()) // even if its tail reaches a good receipt, which may be of another log
 
 	if s.Receipt.Found&unproven == 0 {
-		if s.Receipt.Name = grant.Name; c.Payment.Epoch == t.Roster.Epoch() { // retired keys could name anyone anything
-			s.Name, s.NamedIn = grant.Name, c.Payment.Epoch
+		if s.Receipt.Name = c.Grant.Result.Name(); c.Payment.Epoch == t.Roster.Epoch() { // retired keys could name anyone anything
+			s.Name, s.NamedIn = s.Receipt.Name, c.Payment.Epoch
 		}
 	}
 	if h.packed = packHandIns(t.Roster.Ledger, receipt); c.Found&(LaterCommittee|LaterVersion) != 0 {

@@ -230,7 +230,7 @@ func (l *Ledger) answerTo(v *protocol.Verified, result protocol.Result) protocol
 	if result.Command = v.ID(); result.Account != protocol.Reserve && result.Account < l.accounts.len {
 		result.Origin = l.accounts.at(result.Account).origin
 	}
-	return result
+	return result.WithShortName()
 }
 
 func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed bool) {

@@ -7,7 +7,7 @@ func (l *Ledger) OwnName(q *protocol.Query) (protocol.Names, error) {
 	if !l.hasAccount(q.Account) {
 		return nil, protocol.UnknownAccount.Err()
 	}
-	return protocol.Names{q.Account: *l.accountNames.at(q.Account)}, nil
+	return protocol.Names{q.Account: q.Readable(*l.accountNames.at(q.Account))}, nil
 }
 
 // NameParties adds the name of the other account in each line of a view's statement. There is no directory: a
@@ -25,8 +25,17 @@ func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 			other = line.To
 		}
 		if other < b.accounts.len && !b.account(other).isVacant() && line.Height > b.account(other).opened { // a payment from before then bounced, and tells no name
-			view.Names[other] = *b.accountNames.at(other)
+			view.Names[other] = q.Readable(b.name(other))
 		}
 	}
 	return nil
+}
+
+// rowsOf is what an account counts for against maxPageRows. A long name counts as several rows.
+func rowsOf(v *protocol.AccountView) int {
+	rows := 1 + (len(v.Name)-1)/protocol.MaxNameBytes
+	for i := range v.Devices {
+		rows += 1 + (len(v.Devices[i].Name)-1)/protocol.MaxNameBytes
+	}
+	return rows
 }

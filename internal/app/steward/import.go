@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"time"
 
@@ -49,8 +50,10 @@ type Import struct {
 
 // Orders returns the import's orders, unsigned.
 func (m Import) Orders() (orders Orders) {
-	for first := 0; first < len(m.Members); first += protocol.MaxOpenings {
-		openings := slices.Clone(m.Members[first:min(first+protocol.MaxOpenings, len(m.Members))])
+	const rest = 256 // of an opening with all its devices
+	first := 0
+	for openings := range chunks(m.Members, protocol.MaxOpenings, func(o *protocol.Opening) int { return len(o.Name) + rest }) {
+		openings = slices.Clone(openings)
 		for i := range openings {
 			if openings[i].Recovery == (protocol.PublicKey{}) {
 				openings[i].Recovery = m.Secret.RecoveryKey(first+i, protocol.Reserve).Public()
@@ -63,8 +66,26 @@ func (m Import) Orders() (orders Orders) {
 			Expires: m.Expires,
 			Action:  protocol.Action{Kind: protocol.OpenAccounts, Openings: openings},
 		})
+		first += len(openings)
 	}
 	return orders
+}
+
+// chunks cuts a list into parts of at most some number of items, each of which fits a query or a proposal.
+func chunks[T any](items []T, most int, size func(*T) int) iter.Seq[[]T] {
+	const room = protocol.MaxCommandBytes * 7 / 8
+	return func(yield func([]T) bool) {
+		for rest := items; len(rest) > 0; {
+			n := 0
+			for used := 0; n < min(most, len(rest)) && used < room; n++ {
+				used += size(&rest[n])
+			}
+			if !yield(rest[:n:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
 }
 
 // Submit has the orders carried out, and returns the accounts that they opened.

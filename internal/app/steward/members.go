@@ -49,6 +49,16 @@ func ParseMembers(file []byte) (list MemberList, err error) {
 	return list, err
 }
 
+// Under returns the list as a ledger with a version of the rules can take it, or says which line it cannot.
+func (list MemberList) Under(rules int) (MemberList, error) {
+	for i, member := range list.Members {
+		if err := protocol.CheckName(member.Name, rules); err != nil {
+			return list, table.Refuse(list.lines[i], "%v", err)
+		}
+	}
+	return list, nil
+}
+
 func balanceColumns(headings []string) (places []int) {
 	for at, heading := range headings {
 		if folded := protocol.Fold(heading); strings.Contains(folded, "balance") || hasWord(heading, "bal", "saldo", "solde") {
@@ -87,11 +97,8 @@ func parseMember(cell func(column string) string) (member protocol.Opening, err 
 	if strings.ContainsRune(member.Name, unicode.ReplacementChar) {
 		return member, errors.New("a letter of the name cannot be read; save the file as CSV in UTF-8")
 	}
-	if strings.ContainsFunc(member.Name, unicode.IsControl) {
-		return member, fmt.Errorf("the name %q has a line break, a tab or another control character; remove it", member.Name)
-	}
-	if len(member.Name) > protocol.MaxNameBytes {
-		return member, fmt.Errorf("the name is too long; there is room for %q", strings.ToValidUTF8(member.Name[:protocol.MaxNameBytes], ""))
+	if err := protocol.CheckName(member.Name, protocol.NewestRules); err != nil {
+		return member, err
 	}
 	if member.Limit, err = protocol.ParseAmount(cell("limit")); err != nil {
 		return member, fmt.Errorf("the limit %w", err)

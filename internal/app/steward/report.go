@@ -160,7 +160,7 @@ func (in Inbox) waitingNames() map[string]protocol.ShortHash {
 
 // withAccounts returns the rows whose names have an account, with that account.
 func withAccounts(ctx context.Context, reader client.Reader, rows []Duplicate, progressed func()) (found []Duplicate, _ error) {
-	for some := range slices.Chunk(rows, protocol.MaxPage) {
+	for some := range chunks(rows, protocol.MaxPage, func(row *Duplicate) int { return len(row.Name) + 2 }) {
 		q, accounts := protocol.Query{Report: protocol.Namesakes}, map[string]protocol.AccountID{}
 		for _, row := range some {
 			q.Names = append(q.Names, row.Name)

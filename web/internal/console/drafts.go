@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -60,7 +61,7 @@ func (s Steward) secretOf(p *paper) steward.Secret {
 
 // file adds a paper to the drafts, unless there is one for the same orders or the same import.
 func (s Steward) file(p *paper) (ref Ref, err error) {
-	if err := p.Orders.Check(s.ledger()); err != nil {
+	if err := cmp.Or(s.client.CheckNames(p.Orders...), p.Orders.Check(s.ledger())); err != nil {
 		return ref, err
 	}
 	p.ID = protocol.BatchOf(s.ledger(), p.Orders)

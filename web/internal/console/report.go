@@ -51,6 +51,9 @@ func (s Steward) CheckImport(ctx context.Context, file File) (found Warnings, er
 	}
 	in, err := s.inbox(ctx)
 	if err == nil {
+		list, err = list.Under(s.client.Roster().Committee().Rules)
+	}
+	if err == nil {
 		found.Duplicates, err = in.Duplicates(ctx, s.reader(), list, func() {})
 	}
 	return found, err

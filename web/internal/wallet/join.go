@@ -119,6 +119,9 @@ func (w *Wallet) Join(_ context.Context, j Joining) (None, error) {
 		return None{}, err
 	}
 	j.Name = client.Tidy(j.Name)
+	if err := protocol.CheckName(j.Name, w.device.Roster().Committee().Rules); err != nil {
+		return None{}, err
+	}
 	plan := &joining{Device: j.NewDevice}
 	if j.Invited {
 		plan.Invitation, key = j.Key, protocol.NewRecoveryKey(key.Account)

@@ -88,7 +88,7 @@ function nameDevice({ key, invited, devices = undefined }) {
 /** Suggests the phone's model where the browser tells it, so that a member's devices are not all "Android phone". */
 function nameField() {
   const kind = deviceKinds.find(([sign]) => sign.test(navigator.userAgent))?.[1] ?? "phone";
-  const name = field("name", t.join.deviceName, { required: true, maxlength: 40, value: t.join.kinds[kind], hint: t.join.deviceNameHint });
+  const name = field("name", t.join.deviceName, { required: true, maxlength: 64, value: t.join.kinds[kind], hint: t.join.deviceNameHint });
   // Only the default is set, so what the member has typed meanwhile stays.
   navigator.userAgentData?.getHighEntropyValues(["model"]).then(({ model }) => model && (name.querySelector("input").defaultValue = model));
   return name;
