@@ -130,11 +130,15 @@ func (d *Device) name(bill Bill, paid Paid, date int64) {
 	} else if len(paid.Receipt) > longestKept {
 		paid.Receipt = ""
 	}
-	if !bill.Name.Brief {
-		d.usedNames = append(d.usedNames, bill.Name.fingerprint())
-		d.unsaved = appendNumber(append(d.unsaved, partNameUsed), bill.Name.fingerprint())
+	d.keepAnswer(bill.Name, &answer{answerHeader{Seq: paid.Seq, To: paid.To, Amount: paid.Amount, Owed: paid.Owed, Time: date}, paid.Receipt, bill.digest()})
+}
+
+func (d *Device) keepAnswer(name Name, a *answer) {
+	if a.Name = name.hash(); !name.Brief {
+		d.usedNames = append(d.usedNames, name.fingerprint())
+		d.unsaved = appendNumber(append(d.unsaved, partNameUsed), name.fingerprint())
 	}
-	d.noteAnswer(&answer{answerHeader{bill.Name.hash(), paid.Seq, paid.To, paid.Amount, paid.Owed, date}, paid.Receipt, bill.digest()})
+	d.noteAnswer(a)
 }
 
 // moveNames comes after an operation has been saved. If it fails, the names stay in the record.

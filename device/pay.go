@@ -184,14 +184,18 @@ func (p Payment) Problem() error {
 func (d *Device) Payments() ([]Payment, error) {
 	return get(d, func() (list []Payment, _ error) {
 		for seq, e := range d.log.all() {
-			p := Payment{Seq: seq, Entry: e, Progress: d.progress(seq)}
-			if p.Progress == Refused {
-				p.Why = d.whyRefused(seq)
-			}
-			list = append(list, p)
+			list = append(list, d.payment(seq, e))
 		}
 		return list, nil
 	})
+}
+
+func (s *state) payment(seq uint64, e protocol.Entry) Payment {
+	p := Payment{Seq: seq, Entry: e, Progress: s.progress(seq)}
+	if p.Progress == Refused {
+		p.Why = s.whyRefused(seq)
+	}
+	return p
 }
 
 // mayHavePaid reports whether an entry that has left the log may have paid a request. Any clock may be wrong, but a request

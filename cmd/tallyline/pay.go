@@ -22,7 +22,7 @@ import (
 
 func payCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "pay --device DIR (ACCOUNT AMOUNT | REQUEST [AMOUNT])",
+		Use:   "pay --device DIR (ACCOUNT AMOUNT | REQUEST [AMOUNT] | --batch FILE --id NAME)",
 		Short: "Pay from this device's grant, and show the receipt",
 		Long: `Pay from this device's grant, and show the receipt. It uses the network only with
 --fetch, and then only if the payment does not fit.
@@ -35,18 +35,27 @@ printed, the same command shows the same receipt, and pays nothing more.
 
 REQUEST is the payto:// line from the payee's "tallyline request", or an image
 of its QR code. With --part, several devices can each pay some of it: show the payee
-each receipt, and pay the next part from the new request that the payee then gives.`,
+each receipt, and pay the next part from the new request that the payee then gives.
+
+--batch pays each row of a table with the columns account, amount and, if you like,
+ref. It pays them all or none, and only once under its --id.`,
 		Example: `  tallyline pay --device phone 10000287 12.50 --ref "two dozen eggs"
   tallyline pay --device phone request.png --qr --fetch
-  tallyline pay --device phone request.png 60 --part`,
-		Args: cobra.RangeArgs(1, 2),
+  tallyline pay --device phone request.png 60 --part
+  tallyline pay --device office --batch wages.csv --id wages-2027-w03 --fetch`,
+		Args: payArguments,
 	}
 	ref := cmd.Flags().String("ref", "", fmt.Sprintf("a `TEXT` of up to %d bytes for both statements", protocol.MaxRefBytes))
 	// --part lets several devices share a bill that none can pay alone. It is off so that no bill is underpaid by mistake. Turn it
 	// on when the grant is too small and there is no signal. Its gain was not measured (journal/fewer-cases.md, "Parts").
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
 	payer := payFlags(cmd)
+	file := cmd.Flags().String("batch", "", "pay each row of this CSV `FILE`")
+	preview := cmd.Flags().Bool("preview", false, "list the rows of a --batch, and pay nothing")
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
+		if len(args) == 0 {
+			return payer.payBatch(d, *file, *preview)
+		}
 		request, err := readRequest(d, args[0])
 		if err != nil {
 			return nil, err
@@ -69,6 +78,20 @@ each receipt, and pay the next part from the new request that the payee then giv
 			return bill, nil
 		})
 	})
+}
+
+func payArguments(cmd *cobra.Command, args []string) error {
+	switch given := cmd.Flags().Changed; {
+	case !given("batch") && given("preview"):
+		return errors.New("--preview is only for a --batch")
+	case !given("batch"):
+		return cobra.RangeArgs(1, 2)(cmd, args)
+	case len(args) > 0 || slices.ContainsFunc([]string{"ref", "part", "qr", "qr-file"}, given):
+		return errors.New("a --batch says whom to pay, and makes no receipts; leave out any payee, amount, --ref, --part, --qr and --qr-file")
+	case !given("id") && cmd.Flag("preview").Value.String() != "true":
+		return errors.New("give the batch a name with --id, such as wages-2027-w03, so that running it again pays nobody twice")
+	}
+	return nil
 }
 
 // readRequest reads whom to pay: a request, an image of one, or an account's number.
@@ -183,34 +206,43 @@ func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Dr
 	}
 	var saved member.Paid
 	if p.fetch {
-		saved, err = p.fetchAndSave(d, name, bill)
-	} else {
-		saved, err = member.Account{Device: d}.Pay(p.cmd.Context(), nil, name, bill)
+		bill.Wanted = p.cmd.Context() // the session's own context is cancelled by its timeout too
 	}
-	if client.DoesNotFit(err) {
-		err = explainGap(err, d, bill.Amount, saved.Fetched)
+	err = p.withCredit(d, bill.Amount, &saved.Remaining, func(s *session) (fetched bool, err error) {
+		saved, err = member.Account{Device: d}.Pay(s.ctx, s.Client, name, bill)
+		return saved.Fetched, err
+	})
+	if err == nil && saved.Fetched {
+		err = problemOf(d, saved.Seq)
 	}
 	return saved.Paid, err
 }
 
-func (p *payer) fetchAndSave(d *device.Device, name device.Name, bill member.Draft) (saved member.Paid, err error) {
-	bill.Wanted = p.cmd.Context() // the session's own context is cancelled by its timeout too
-	id := d.Identity()
-	s := &session{flags: &accessFlags{device: folderOf(p.cmd), timeout: p.timeout}, device: d, keys: []ed25519.PrivateKey{id.Key}, account: id.Account}
-	_, err = s.talk(p.cmd.Context(), d.Roster(), func() (_ cli.Result, err error) {
-		if saved, err = (member.Account{Device: d}).Pay(s.ctx, s.Client, name, bill); !saved.Fetched {
-			return nil, err
-		} else if err != nil {
-			_, _ = s.readAccount() // to say where the credit is
-			return nil, err
-		}
-		// The usual sync puts the grant back to its usual size. Its failure is not the payment's.
-		if r, err := s.refresh(client.Routine, nil); err == nil {
-			saved.Remaining = r.Synced.Remaining
-		}
-		return nil, problemOf(d, saved.Seq)
-	})
-	return saved, err
+// withCredit calls pay with a session, which has a client only with --fetch. After a fetch it syncs, and corrects what is remaining.
+func (p *payer) withCredit(d *device.Device, amount protocol.Amount, remaining *protocol.Amount, pay func(*session) (fetched bool, _ error)) (err error) {
+	id, fetched := d.Identity(), false
+	s := &session{ctx: p.cmd.Context(), flags: &accessFlags{device: folderOf(p.cmd), timeout: p.timeout}, device: d, keys: []ed25519.PrivateKey{id.Key}, account: id.Account}
+	if !p.fetch {
+		_, err = pay(s)
+	} else {
+		_, err = s.talk(s.ctx, d.Roster(), func() (_ cli.Result, err error) {
+			if fetched, err = pay(s); !fetched {
+				return nil, err
+			} else if err != nil {
+				_, _ = s.readAccount() // to say where the credit is
+				return nil, err
+			}
+			// The usual sync puts the grant back to its usual size. Its failure is not the payment's.
+			if r, err := s.refresh(client.Routine, nil); err == nil {
+				*remaining = r.Synced.Remaining
+			}
+			return nil, nil
+		})
+	}
+	if client.DoesNotFit(err) {
+		return explainGap(err, d, amount, fetched)
+	}
+	return err
 }
 
 func (p paid) Text(w io.Writer) {

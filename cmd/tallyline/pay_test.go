@@ -59,7 +59,9 @@ func TestAPaymentWhoseFetchTimesOutIsMadeFromAnotherSyncUnlessItWasInterrupted(t
 		cmd.Flags().String("device", "", "")
 		cmd.SetContext(ctx)
 		p := &payer{cmd: cmd, fetch: true, timeout: cli.Duration(time.Millisecond)}
-		_, err := p.fetchAndSave(paying, device.Name{Text: "eggs"}, member.Draft{Bill: device.Bill{To: shop, Amount: 50_00}})
+		_, err := p.save(paying, device.Name{Text: "eggs"}, func() (member.Draft, error) {
+			return member.Draft{Bill: device.Bill{To: shop, Amount: 50_00}}, nil
+		})
 		interrupt()
 		require.Equal(t, interrupted, err != nil, "%v", err)
 		require.Equal(t, interrupted, len(fixture.Must(paying.Payments())) == 0)

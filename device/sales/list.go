@@ -123,6 +123,7 @@ type Query struct {
 	From, To protocol.Time       // a To of 0 sets no bound
 	Oldest   bool                // oldest first
 	After    *Key                // where the last answer stopped
+	PaidTo   *protocol.AccountID // only payments to it, which is quicker than asking Keep
 	Keep     func(*Payment) bool // nil keeps all; it is not told what is Owed
 	Limit    int
 	Effort   int // the most rows to look at, or 0
@@ -157,7 +158,7 @@ func (t *Table) List(q Query) (found []*Payment, next *Key) {
 		if looked++; looked > q.Effort && q.Effort > 0 {
 			return t.addBills(found), next
 		}
-		if v := t.judge(s); !v.Hidden {
+		if v := t.judge(s); !v.Hidden && (q.PaidTo == nil || s.To == *q.PaidTo) {
 			if p := t.describe(s, v); q.Keep == nil || q.Keep(p) {
 				if len(found) == max(1, q.Limit) {
 					return t.addBills(found), next

@@ -28,8 +28,29 @@ type Draft struct {
 	// Of a request that may be paid in part already: how much is known to be, and the most that is left.
 	Earlier protocol.Amount `json:"earlier,omitzero"`
 	Most    protocol.Amount `json:"most,omitzero"`
+	// Repeats is a payment that was just made, and that the member may be making again by mistake.
+	Repeats *Repeat `json:"repeats,omitzero"`
 	// Attempt is the page's name for the payment, so that pressing its button again cannot pay twice.
 	Attempt string `json:"attempt,omitzero"`
+}
+
+// A Repeat names that payment.
+type Repeat struct {
+	ID   string `json:"id"`
+	Time int64  `json:"time"`
+}
+
+// checked adds to a draft what the wallet knows of its payee, and of earlier payments.
+func (w *Wallet) checked(d Draft) (Draft, error) {
+	if d.Repeats = nil; d.Amount > 0 {
+		if p := w.own.Repeats(d.bill()); p != nil {
+			d.Repeats = &Repeat{p.ID, p.Time}
+		}
+	}
+	if d.Account == w.account() {
+		return d, protocol.Errorf(OwnAccount, "that is this wallet's own account")
+	}
+	return w.named(d), nil
 }
 
 func (d Draft) bill() device.Bill {
@@ -46,7 +67,7 @@ type Scanned struct{ Text string }
 // ReadRequest drafts the payment that a request, or a bare account number, asks for.
 func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if account, err := protocol.ParseAccount(s.Text); err == nil {
-		return w.named(Draft{Account: account}), w.checkPayee(account)
+		return w.checked(Draft{Account: account})
 	}
 	r, err := w.own.Read(s.Text)
 	if err != nil {
@@ -64,14 +85,7 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if r.Unsure {
 		draft.Amount = 0 // the member says how much
 	}
-	return w.named(draft), w.checkPayee(r.To)
-}
-
-func (w *Wallet) checkPayee(account protocol.AccountID) error {
-	if account == w.account() {
-		return protocol.Errorf(OwnAccount, "that is this wallet's own account")
-	}
-	return nil
+	return w.checked(draft)
 }
 
 // Typed is what the member adds to a draft.
@@ -97,7 +111,7 @@ func (w *Wallet) Draft(_ context.Context, typed Typed) (d Draft, err error) {
 	if err := (&protocol.Entry{To: d.Account, Amount: d.Amount, Ref: d.bill().Ref}).Check(); err != nil {
 		return d, err
 	}
-	return w.named(d), w.checkPayee(d.Account)
+	return w.checked(d)
 }
 
 // A Refunding names a payment that was received, and how much of it to pay back.

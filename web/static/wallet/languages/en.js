@@ -156,6 +156,9 @@ export default {
     rest: (amount) => `This is a part. Show them its receipt, and pay the other ${amount} from the new code that they then show you, not the old one.`,
     inParts: (most) => `At most ${most} is left to pay. If another device has paid a part, show them its receipt first and scan their new code.`,
     confirm: (amount) => `Pay ${amount}`,
+    justPaid: (amount, time) => `You already paid them ${amount} at ${time}. Do you want to pay a second time?`,
+    seeThat: "No, show that payment",
+    again: (amount) => `Pay ${amount} again`,
     ownCount: (amount) => `Their till cannot add up parts of this payment. It will show only what you pay now, so tell them what is left of the ${amount}.`,
   },
 

@@ -156,6 +156,9 @@ export default {
     rest: (amount) => `Esto es una parte. Muestra su recibo, y paga los otros ${amount} con el código nuevo que te enseñen, no con el anterior.`,
     inParts: (most) => `Quedan por pagar ${most} como mucho. Si otro dispositivo ha pagado una parte, muestra primero su recibo y escanea el código nuevo.`,
     confirm: (amount) => `Pagar ${amount}`,
+    justPaid: (amount, time) => `Ya le has pagado ${amount} hace poco (${time}). ¿Quieres pagar por segunda vez?`,
+    seeThat: "No, ver ese pago",
+    again: (amount) => `Pagar ${amount} otra vez`,
     ownCount: (amount) => `Su caja no puede sumar las partes de este pago. Solo mostrará lo que pagues ahora, así que diles cuánto queda de los ${amount}.`,
   },
 

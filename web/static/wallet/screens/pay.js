@@ -4,7 +4,7 @@ import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
-import { moment, money, typed } from "../format.js";
+import { moment, money, time, typed } from "../format.js";
 import { t } from "../language.js";
 import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf, screenName } from "../parts.js";
 import { explain, mayBeSaved } from "../problems.js";
@@ -96,6 +96,7 @@ function confirm(draft, signal) {
     body: [
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
       payee(draft),
+      draft.repeats && repeatQuestion(draft),
       draft.earlier > 0 && notice("info", t.pay.earlier(money(draft.earlier))),
       draft.most > draft.amount && notice("info", draft.reference ? t.pay.rest(money(draft.most - draft.amount)) : t.pay.ownCount(money(draft.most))),
       choice,
@@ -104,7 +105,16 @@ function confirm(draft, signal) {
   };
 }
 
-function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
+/**
+ * The likelier answer, that the member wants the first payment's receipt, takes the place of the usual button.
+ * @param {{amount: number, repeats: {id: string, time: number}}} draft
+ */
+const repeatQuestion = ({ amount, repeats }) => [
+  h("div", { role: "alert" }, notice("warn", t.pay.justPaid(money(amount), time(repeats.time)))),
+  link(`payment/${repeats.id}`, ".primary", t.pay.seeThat),
+];
+
+function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(money(draft.amount)), style = draft.repeats ? "" : undefined) {
   const progress = h("div", { role: "status" });
   const attempt = crypto.randomUUID();
   const submit = async () => {

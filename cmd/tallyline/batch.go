@@ -1,0 +1,154 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	sheet "ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/member"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// maxBatchBytes is far more than the largest batch takes, and stops an endless input.
+const maxBatchBytes = 32 << 20
+
+var batchColumns = []sheet.Column{
+	{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true},
+	{Name: "amount", Also: []string{"importe"}, Needed: true, Amount: true},
+	{Name: "ref", Also: []string{"reference", "referencia", "concepto"}},
+}
+
+type batch struct {
+	Payments  []batchRow      `json:"payments"`
+	Total     protocol.Amount `json:"total"`
+	Remaining protocol.Amount `json:"remaining"`
+	Repeated  time.Time       `json:"repeated,omitzero"`
+	Preview   bool            `json:"preview,omitzero"`
+	Unused    []string        `json:"unused_columns,omitempty"`
+	notices
+}
+
+type batchRow struct {
+	Line   int                `json:"line"`
+	Seq    uint64             `json:"seq,omitzero"`
+	To     protocol.AccountID `json:"to"`
+	Amount protocol.Amount    `json:"amount"`
+	Ref    string             `json:"ref,omitzero"`
+	Why    protocol.Code      `json:"why,omitzero"`     // it will not reach its payee
+	Same   int                `json:"same_as,omitzero"` // an earlier line that says the same
+}
+
+func readBatch(path string) (b batch, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return b, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, maxBatchBytes+1))
+	if err != nil {
+		return b, err
+	} else if len(text) > maxBatchBytes {
+		return b, cli.Errorf(protocol.TooLarge, "it is over %d MiB; split it into batches of at most %d rows", maxBatchBytes>>20, device.MaxBatch)
+	}
+	source, err := sheet.Open(text, batchColumns...)
+	if err != nil {
+		return b, err
+	}
+	b.Unused = source.Unused()
+	firstLines := map[batchRow]int{}
+	err = source.Each(func(given sheet.Row) (err error) {
+		row := batchRow{Ref: given.Cell("ref")}
+		if len(b.Payments) == device.MaxBatch {
+			return fmt.Errorf("a batch has at most %d rows; put the rest in another, with its own --id", device.MaxBatch)
+		} else if row.To, err = protocol.ParseAccount(given.Cell("account")); err != nil {
+			return err
+		} else if row.Amount, err = protocol.ParseAmount(given.Cell("amount")); err != nil {
+			return err
+		} else if row.Amount == 0 {
+			return errors.New("its amount is 0; remove the row")
+		}
+		first := firstLines[row]
+		if first == 0 {
+			firstLines[row] = given.Line
+		}
+		row.Line, row.Same = given.Line, first
+		b.Payments = append(b.Payments, row)
+		return nil
+	})
+	return b, err
+}
+
+// payBatch pays every row of a file, or none.
+func (p *payer) payBatch(d *device.Device, path string, preview bool) (cli.Result, error) {
+	b, err := readBatch(path)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was paid: %s: %w", path, err)
+	}
+	bills := make([]device.Bill, len(b.Payments))
+	for i, row := range b.Payments {
+		bills[i] = device.Bill{To: row.To, Amount: row.Amount, Ref: row.Ref}
+	}
+	if b.Total, b.Preview = member.TotalOf(bills), preview; preview {
+		status, err := d.Status()
+		b.Remaining = status.Remaining
+		return b, err
+	}
+	var saved member.Batch
+	err = p.withCredit(d, b.Total, &saved.Remaining, func(s *session) (fetched bool, err error) {
+		saved, err = member.Account{Device: d}.PayBatch(s.ctx, s.Client, p.id, bills)
+		return saved.Fetched, err
+	})
+	if bad, is := errors.AsType[*device.BadRow](err); is {
+		return nil, fmt.Errorf("nothing was paid: %s: %w", path, sheet.Refuse(b.Payments[bad.Index].Line, "%v", bad.Cause))
+	} else if client.DoesNotFit(err) {
+		return nil, fmt.Errorf("nothing was paid: %w", err)
+	} else if err != nil {
+		return nil, err
+	}
+	for i, made := range saved.Payments {
+		b.Payments[i].Seq, b.Payments[i].Why = made.Seq, made.Why
+	}
+	b.Remaining, b.Repeated, b.notices = saved.Remaining, saved.Repeated, noticesOf(d)
+	return b, nil
+}
+
+func (b batch) Text(w io.Writer) {
+	count, first, last := counted(len(b.Payments), "payment"), b.Payments[0].Seq, b.Payments[len(b.Payments)-1].Seq
+	switch {
+	case b.Preview:
+		table(w, func(row row) {
+			row("LINE", "ACCOUNT", "    AMOUNT", "REFERENCE")
+			for _, r := range b.Payments {
+				row(r.Line, accountName(r.To), money(r.Amount), fmt.Sprintf("%q", r.Ref))
+			}
+		})
+		fmt.Fprintf(w, "That is %s, for %s in all. This device can pay %s. Nothing was paid.\n", count, b.Total, b.Remaining)
+	case !b.Repeated.IsZero():
+		fmt.Fprintf(w, "This batch was paid at %s: %s for %s in all, as entries %d to %d. Nothing more was paid now.\n", when(b.Repeated), count, b.Total, first, last)
+	default:
+		fmt.Fprintf(w, "Paid %s in %s, as entries %d to %d. This device can pay %s more.\n", b.Total, count, first, last, b.Remaining)
+		fmt.Fprintln(w, "The payees get their money once this device has synced.")
+	}
+	var twins []batchRow
+	for _, r := range b.Payments {
+		if problem := (device.Payment{Seq: r.Seq, Entry: protocol.Entry{To: r.To, Amount: r.Amount}, Why: r.Why}).Problem(); problem != nil {
+			fmt.Fprintf(w, "Line %d was not paid: %v.\n", r.Line, problem)
+		}
+		if r.Same != 0 {
+			twins = append(twins, r)
+		}
+	}
+	if len(twins) > 0 {
+		fmt.Fprintf(w, "Warning: line %d is the same as line %d, and each is a payment. The file has %s.\n", twins[0].Line, twins[0].Same, counted(len(twins), "such repeat"))
+	}
+	if len(b.Unused) > 0 {
+		fmt.Fprintf(w, "These columns were left out: %q.\n", strings.Join(b.Unused, ", "))
+	}
+}

@@ -1,0 +1,59 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestABatchIsCheckedWholeAndPaidOnce(t *testing.T) {
+	w := sharedWorld(t)
+	ana, ben := w.member("ana", "0", "phone"), w.member("ben", "0")
+	w.member("mill", "2000", "office")
+	w.do("sync --device office --want 10")
+	const pay = "pay --device office --batch wages.csv --id w03"
+	wages := fmt.Sprintf("Wages, week 3\r\n\r\nName;Account;Amount;Reference\r\nAna;%s;1.250,50;week 3\r\nBen;%s;20;\r\n", ana, ben)
+	for _, last := range []string{"Total;;1270,50;", "Cy;" + ben + ";-5;", "Cy;" + ben + ";0;", "Cy;" + ben + "1;5;", "Cy;" + ben + ";5;" + strings.Repeat("x", 999)} {
+		w.write("wages.csv", wages+last)
+		w.says(w.refused("bad_csv", pay+" --fetch").Message, "line 6", "nothing was paid")
+	}
+	w.write("wages.csv", wages)
+	w.refused("usage", "pay --device office --batch wages.csv")
+	w.refused("usage", pay+" %s 5", ana)
+	w.says(w.refused("over_grant", pay).Message, "1270.50", "--fetch")
+	w.says(w.text(pay+" --preview --fetch"), "1250.50", "Nothing was paid", "Name")
+	w.equal("what was paid so far", w.do("sync --device office").Confirmed, 0)
+
+	w.says(w.text(pay+" --fetch --timeout 1m"), "Paid 1270.50 in 2 payments")
+	w.says(w.text(pay), "Nothing more was paid")
+	w.write("wages.csv", wages+"Cy;"+ben+";5;")
+	w.refused("name_used", pay)
+	w.equal("the balances", []int{w.balance("ana").Balance, w.balance("ben").Balance}, []int{1250_50, 20_00})
+
+	w.write("tips.csv", "account,amount\n"+ana+",1\n"+ana+",1\n")
+	w.says(w.text("pay --device office --batch tips.csv --id tips"), "line 3 is the same as line 2")
+	w.says(w.text("receive --device phone %s", w.do("receipt --device office 4").Receipt), "Good receipt")
+}
+
+func TestABatchThatIsKilledOrRunsTwiceAtOncePaysNobodyTwice(t *testing.T) {
+	w := sharedWorld(t)
+	w.write("wages.csv", "account,amount\n"+strings.Repeat(w.member("ana", "0")+",0.01\n", 200))
+	w.member("mill", "100", "office")
+	const batches = 12
+	for i := range batches {
+		pay := fmt.Sprint("pay --device office --batch wages.csv --id week", i)
+		first := w.command(pay)
+		w.check(first.Start())
+		time.Sleep(time.Duration(2*i) * time.Millisecond)
+		_, _ = first.Process.Kill(), first.Wait()
+		var both sync.WaitGroup
+		for range 2 {
+			both.Go(func() { w.equal("the error", w.try("%s", pay).Error, "") })
+		}
+		both.Wait()
+	}
+	w.do("sync --device office")
+	w.equal("the balance", w.balance("ana").Balance, batches*200)
+}
