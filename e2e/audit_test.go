@@ -104,7 +104,16 @@ func TestADoctoredExportIsDetected(t *testing.T) {
 	w.do("pay --device phone %s 5.55", farm) // No balance shows this one.
 	w.do("sync --device phone")
 	w.do("export STEWARD books.journal")
+	w.do("export STEWARD --from 2020-01-01 --to 2999-01-01 lately.journal")
+	w.do("export STEWARD --from 2020-01-01 --to 2020-12-31 2020.journal")
+	w.says(w.refused("malformed", "export STEWARD --from 2999-01-01 no.journal").Message, "has not reached")
+	w.says(w.try("export STEWARD --from 2020-01-02 --to 2020-01-01 no.journal").Message, "ends before it begins")
+	w.says(w.try("export STEWARD --to 31/12/2020 no.journal").Message, "is not a date")
 	w.Stop()
+	w.says(w.text("verify CHARTER lately.journal"), "the ledger from 2020-01-01 as")
+	w.says(w.text("verify CHARTER 2020.journal"), "the ledger from 2020-01-01 to 2020-12-31 as")
+	w.equal("spends lately", strings.Count(w.read("lately.journal"), ") spend"), 5)
+	w.equal("spends in 2020", strings.Count(w.read("2020.journal"), ") spend"), 0)
 	w.equal("accounts", w.do("verify --charter charter.json books.journal").Accounts, protocol.MaxPage+2)
 	w.do("verify CHARTER earlier.journal") // by one who knows of the later handover
 	w.refused("bad_export", "verify --charter %s books.journal", fixture.Must(filepath.Abs(frozenDir+"/node/charter.json")))
@@ -135,6 +144,7 @@ func TestADoctoredExportIsDetected(t *testing.T) {
 		"a forged certificate":         spoil(books, strings.Index(books, `","handovers"`)-10),
 		"a forged page":                spoil(books, lastPage+strings.Index(books[lastPage:], `"answer"`)+60),
 		"text in a proof":              swap(`; signed {`, "; signed \r{"),
+		"a longer period":              strings.NewReplacer("1609459200000", "1609545600000", "2020-12-31", "2021-01-01").Replace(w.read("2020.journal")),
 		"nothing":                      "",
 	} {
 		w.write("doctored.journal", doctored)

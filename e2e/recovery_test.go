@@ -302,7 +302,7 @@ func TestLong_ALostMemberGetsHerNumbersBackWithWhatWasPaidToThem(t *testing.T) {
 	w.do("cooperative pay STEWARD --key ben.key --from %s %s 2 --ref returned", nobody, w.do("balance --device ada").Account)
 	w.equal("Ada's balance", w.do("balance --device ada").Balance, -700)
 	w.do("export STEWARD books.journal")
-	w.says(w.text("verify CHARTER books.journal"), "5 accounts")
+	w.says(w.text("verify CHARTER books.journal"), "4 accounts") // The number that is still vacant is none.
 	if hledger, err := exec.LookPath("hledger"); err == nil {
 		if out, err := exec.Command(hledger, "-f", w.path("books.journal"), "check", "--strict").CombinedOutput(); err != nil {
 			t.Errorf("hledger refuses the books: %s", out)

@@ -27,7 +27,8 @@ const (
 	QueryInbox     QueryKind = "inbox"    // Since; the clerk may ask too
 	QueryReport    QueryKind = "report"   // Report, Account (the first to look at), Limit, Sort, Names, Accounts
 
-	QueryReference QueryKind = "reference" // Cursor: the name that Action.Identity gives
+	QueryReference    QueryKind = "reference"     // Cursor: the name that Action.Identity gives
+	QueryPastBalances QueryKind = "past_balances" // Since (a Time), Account (the first)
 )
 
 // HasTexts reports whether the answer depends on Query.LongTexts.
@@ -197,7 +198,7 @@ func VerifyQuery(ledger Hash, raw []byte) (*Query, error) {
 	return q, nil
 }
 
-// CursorAt returns the Cursor at which a statement, read newest first, goes on with the lines of a height. Only nodes with rules 2 know it.
+// CursorAt returns the Cursor at which the journal, or a statement that is read newest first, goes on with the lines of a height. Only nodes with rules 2 know it.
 func CursorAt(height uint64) []byte { return binary.BigEndian.AppendUint64([]byte{0}, height) }
 
 // HeightOfCursor undoes CursorAt.

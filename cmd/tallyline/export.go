@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/export"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 type exported struct {
@@ -18,38 +20,61 @@ type exported struct {
 }
 
 func (e exported) Text(w io.Writer) {
-	fmt.Fprintf(w, "Wrote the ledger as of block %d. Anyone with the charter can check it: tallyline verify --charter FILE %s\n", e.Height, e.File)
+	fmt.Fprintf(w, "Wrote %s as of block %d. Anyone with the charter can check it: tallyline verify --charter FILE %s\n", extent(e.Books), e.Height, e.File)
 }
 
+func extent(books export.Books) string { return strings.TrimSpace("the ledger " + books.Days.String()) }
+
 func exportCommand() *cobra.Command {
-	return online(&cobra.Command{
-		Use:   "export --charter FILE --key FILE JOURNAL",
-		Short: "Write the whole ledger as an hledger journal",
+	var days protocol.Days
+	cmd := online(&cobra.Command{
+		Use:   "export --charter FILE --key FILE [--from DATE] [--to DATE] JOURNAL",
+		Short: "Write the ledger, or a period of it, as an hledger journal",
 		Long: `Write the whole ledger, as of one recent block, to a new file in hledger's format.
+With --from or --to it has only those days, and begins with their opening balances.
 
 The journal ends by asserting each balance that the committee reports, so hledger
 refuses it unless its own sums agree. It carries the committee's signatures, which
 "tallyline verify" checks. It shows every member's payments: keep it private.`,
 		Example: `  tallyline export --charter charter.json --key ada.key books.journal
+  tallyline export --charter charter.json --key ada.key --from 2026-01-01 --to 2026-12-31 2026.journal
   hledger -f books.journal balance`,
 		Args: cobra.ExactArgs(1),
 	}, byStewards, func(s *session, args []string) (cli.Result, error) {
 		var books export.Books
+		progress := cli.NewProgress()
+		defer progress.End()
 		if err := keyfile.Stream(args[0], func(file io.Writer) (err error) {
-			books, err = export.WriteJournal(s.ctx, file, s.Client, s.keys[0], s.progressed)
+			books, err = export.WriteJournal(s.ctx, file, s.Client, s.keys[0], days, progress.Show)
 			return err
 		}); err != nil {
 			return nil, err
 		}
 		return exported{args[0], books}, nil
 	})
+	cli.DaysFlags(cmd, &days)
+	return cmd
 }
 
 type verified struct{ export.Books }
 
 func (v verified) Text(w io.Writer) {
-	fmt.Fprintf(w, "ok: this is the ledger as the committee signed it, with %s, as of block %d at %s.\nOutcome: %s\n",
-		counted(v.Accounts, "account"), v.Height, when(v.Time.Std()), v.Outcome)
+	fmt.Fprintf(w, "ok: this is %s as the committee signed it, with %s, as of block %d at %s.\nOutcome: %s\n",
+		extent(v.Books), counted(v.Accounts, "account"), v.Height, when(v.Time.Std()), v.Outcome)
+}
+
+// A watchedFile shows how much of it has been read.
+type watchedFile struct {
+	file       io.Reader
+	progress   *cli.Progress
+	read, size int64
+}
+
+func (w *watchedFile) Read(b []byte) (int, error) {
+	w.progress.Show("Verifying", w.read, w.size)
+	n, err := w.file.Read(b)
+	w.read += int64(n)
+	return n, err
 }
 
 func verifyCommand() *cobra.Command {
@@ -72,7 +97,13 @@ and read the date: an old export passes too.`,
 				return nil, err
 			}
 			defer file.Close()
-			books, err := export.VerifyJournal(file, roster)
+			info, err := file.Stat()
+			if err != nil {
+				return nil, err
+			}
+			progress := cli.NewProgress()
+			defer progress.End()
+			books, err := export.VerifyJournal(&watchedFile{file: file, progress: progress, size: info.Size()}, roster)
 			return verified{books}, err
 		}),
 	}

@@ -2,10 +2,10 @@ package export
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -15,68 +15,151 @@ const undeliverable = "bounced"
 
 // Books say which state of the ledger a journal shows.
 type Books struct {
+	protocol.Days
 	Height   uint64        `json:"height"`
 	Time     protocol.Time `json:"time"`
 	Outcome  protocol.Hash `json:"outcome"`
-	Accounts int           `json:"accounts"` // the reserve is not counted
+	Accounts int           `json:"accounts"` // the reserve and vacant numbers are not counted
 }
 
-// render writes the ledger, as of one block, for hledger, the plain-text accounting program. The journal ends by asserting
-// every balance that the committee reports, so hledger refuses to read it unless its own sums agree with the committee's.
+// A renderer writes some days of the ledger, as of one block, for hledger, the plain-text accounting program. The journal ends
+// by asserting every balance that the committee reports, so hledger refuses to read it unless its own sums agree with the committee's.
 //
 // VerifyJournal renders a journal again to compare it, so if a released version's text changes, its exports no longer pass.
-func render(w io.Writer, roster *protocol.Roster, at protocol.Outcome, page func(protocol.Query) (*protocol.View, error)) (Books, error) {
-	books := Books{Height: at.Height, Time: at.Time, Outcome: at.Hash(roster.Ledger)}
-	out, assertions := bufio.NewWriter(w), new(strings.Builder)
-	read := func(q protocol.Query) (*protocol.View, error) {
-		if err := out.Flush(); err != nil {
-			return nil, err
-		}
-		view, err := page(q)
-		if err == nil && (q.Kind == protocol.QueryBalances && view.Balances == nil || q.Kind == protocol.QueryJournal && view.Journal == nil) {
-			err = protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
-		}
-		return view, err
+type renderer struct {
+	Books
+	out     *bufio.Writer
+	page    func(protocol.Query) (*protocol.View, error)
+	closing []protocol.PastBalance // of every account, in order
+}
+
+func render(w io.Writer, roster *protocol.Roster, at protocol.Outcome, days protocol.Days, page func(protocol.Query) (*protocol.View, error)) (Books, error) {
+	r := &renderer{Books: Books{Days: days, Height: at.Height, Time: at.Time, Outcome: at.Hash(roster.Ledger)}, out: bufio.NewWriterSize(w, 64<<10), page: page}
+	fmt.Fprintf(r.out, "; %s\n; ledger %s, as of block %d\n", plain(roster.Charter.Name), roster.Ledger, at.Height)
+	if days != (protocol.Days{}) {
+		fmt.Fprintf(r.out, "; only the days %s, in UTC\n", days)
 	}
-	fmt.Fprintf(out, "; %s\n; ledger %s, as of block %d\n\ndecimal-mark .\ncommodity 1000.00\naccount %s\n",
-		plain(roster.Charter.Name), roster.Ledger, at.Height, undeliverable)
-	// The balances are read first, because nodes keep them only for recent heights.
-	for q, more := (protocol.Query{Kind: protocol.QueryBalances, Height: at.Height}), true; more; more = q.Account != 0 {
-		view, err := read(q)
+	fmt.Fprintf(r.out, "\ndecimal-mark .\ncommodity 1000.00\naccount %s\n", undeliverable)
+	err := r.write()
+	return r.Books, cmp.Or(err, r.out.Flush())
+}
+
+func (r *renderer) write() (err error) {
+	// The accounts are read first, because nodes keep them only for recent heights.
+	if err := r.writeAccounts(); err != nil {
+		return err
+	}
+	q, end := protocol.Query{Kind: protocol.QueryJournal, Height: r.Height}, r.Time
+	if r.Until != 0 {
+		if q.Height, err = r.readClosing(); err != nil {
+			return err
+		}
+		end = r.Until - 1
+	}
+	if r.From != 0 {
+		if q.Cursor, err = r.writeOpening(); err != nil {
+			return err
+		}
+	}
+	if err := r.writePostings(q); err != nil {
+		return err
+	}
+	fmt.Fprintf(r.out, "\n%s the committee's balances\n    %s  0 = 0\n", end.Day(), undeliverable)
+	for _, row := range r.closing {
+		fmt.Fprintf(r.out, "    %s  0 = %s\n", name(row.Account), row.Balance)
+	}
+	return nil
+}
+
+func (r *renderer) read(q protocol.Query) (*protocol.View, error) {
+	if err := r.out.Flush(); err != nil {
+		return nil, err
+	}
+	view, err := r.page(q)
+	if err == nil && (q.Kind == protocol.QueryBalances && view.Balances == nil || q.Kind == protocol.QueryJournal && view.Journal == nil ||
+		q.Kind == protocol.QueryPastBalances && view.Past == nil) {
+		err = protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
+	}
+	return view, err
+}
+
+func (r *renderer) writeAccounts() error {
+	for q, more := (protocol.Query{Kind: protocol.QueryBalances, Height: r.Height}), true; more; more = q.Account != 0 {
+		view, err := r.read(q)
 		if err != nil {
-			return books, err
+			return err
 		}
 		for i, row := range view.Balances.Rows {
 			account := q.Account + protocol.AccountID(i)
-			fmt.Fprintf(out, "account %s  ; name: %s\n", name(account), plain(row.Name))
-			fmt.Fprintf(assertions, "    %s  0 = %s\n", name(account), row.Balance)
-			books.Accounts += min(int(account), 1)
+			fmt.Fprintf(r.out, "account %s  ; name: %s\n", name(account), plain(row.Name))
+			if r.closing = append(r.closing, protocol.PastBalance{Account: account, Balance: row.Balance}); account != protocol.Reserve && !row.Vacant {
+				r.Accounts++
+			}
 		}
 		q.Account = view.Balances.Next
 	}
-	for q, more := (protocol.Query{Kind: protocol.QueryJournal, Height: at.Height}), true; more; more = len(q.Cursor) > 0 {
-		out.WriteString("\n")
-		view, err := read(q)
+	return nil
+}
+
+// balancesBefore joins the pages of the balances at a time.
+func (r *renderer) balancesBefore(t protocol.Time) (all protocol.PastBalances, _ error) {
+	for q, more := (protocol.Query{Kind: protocol.QueryPastBalances, Height: r.Height, Since: uint64(t)}), true; more; more = q.Account != 0 {
+		view, err := r.read(q)
 		if err != nil {
-			return books, err
+			return all, err
+		}
+		all.Height, all.Rows, q.Account = view.Past.Height, append(all.Rows, view.Past.Rows...), view.Past.Next
+	}
+	return all, nil
+}
+
+// readClosing replaces the present balances with those at the end of the days, and returns their last height.
+func (r *renderer) readClosing() (uint64, error) {
+	past, err := r.balancesBefore(r.Until)
+	for i := range r.closing {
+		if r.closing[i].Balance = 0; len(past.Rows) > 0 && past.Rows[0].Account == r.closing[i].Account {
+			r.closing[i], past.Rows = past.Rows[0], past.Rows[1:]
+		}
+	}
+	return past.Height, err
+}
+
+// writeOpening returns where the days' postings begin. The balances sum to zero, so they need no other account.
+func (r *renderer) writeOpening() (cursor []byte, _ error) {
+	past, err := r.balancesBefore(r.From)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(r.out, "\n%s opening balances\n", r.From.Day())
+	for _, row := range past.Rows {
+		fmt.Fprintf(r.out, "    %s  %s\n", name(row.Account), row.Balance)
+	}
+	return protocol.CursorAt(past.Height + 1), nil
+}
+
+func (r *renderer) writePostings(q protocol.Query) error {
+	for more := q.Height > 0; more; more = len(q.Cursor) > 0 {
+		r.out.WriteString("\n")
+		view, err := r.read(q)
+		if err != nil {
+			return err
 		}
 		for posting, err := range view.Journal.All() {
 			if err == nil {
-				err = writePosting(out, &posting)
+				err = writePosting(r.out, &posting)
 			}
 			if err != nil {
-				return books, err
+				return err
 			}
 		}
 		q.Cursor = view.Journal.Next
 	}
-	fmt.Fprintf(out, "\n%s the committee's balances\n    %s  0 = 0\n%s", at.Time.Std().Format(time.DateOnly), undeliverable, assertions)
-	return books, out.Flush()
+	return nil
 }
 
 // writePosting dates a posting's movements by their block, whose time is agreed, and not by the payer's clock.
 func writePosting(out io.Writer, p *protocol.Posting) error {
-	date := p.Time.Std().Format(time.DateOnly)
+	date := p.Time.Day()
 	for line := range p.Lines() {
 		from, to := name(line.From), name(line.To)
 		if line.Kind == protocol.MovedByBounce {

@@ -28,6 +28,7 @@ const BadExport protocol.Code = "bad_export"
 type heading struct {
 	Certificate []byte `json:"certificate"`
 	Handovers   string `json:"handovers"`
+	protocol.Days
 }
 
 func comment(mark string, v any) []byte {
@@ -35,18 +36,26 @@ func comment(mark string, v any) []byte {
 	return append(append([]byte(mark), text...), '\n')
 }
 
-// WriteJournal writes the ledger, as of one recent block, with a steward's key. It calls progressed for each page that it reads.
-func WriteJournal(ctx context.Context, w io.Writer, c *client.Client, key ed25519.PrivateKey, progressed func()) (Books, error) {
-	if _, err := c.Reader(key).Overview(ctx); err != nil { // which finds a height that nodes can still answer at
+// WriteJournal writes some days of the ledger, as of one recent block, with a steward's key. After each page, it tells progress how far it is.
+func WriteJournal(ctx context.Context, w io.Writer, c *client.Client, key ed25519.PrivateKey, days protocol.Days, progress func(step string, done, total int64)) (Books, error) {
+	overview, err := c.Reader(key).Overview(ctx) // which also finds a height that nodes can still answer at
+	if err != nil {
 		return Books{}, err
 	}
 	certificate, roster := c.Certificate(), c.Roster()
-	if _, err := w.Write(comment(certificateMark, heading{certificate.Encode(), string(roster.HandoversText())})); err != nil {
+	if days.Until > certificate.Outcome.Time {
+		days.Until = 0
+	}
+	if err := checkDays(days, roster, &certificate); err != nil {
 		return Books{}, err
 	}
-	return render(w, roster, certificate.Outcome, func(q protocol.Query) (*protocol.View, error) {
+	if _, err := w.Write(comment(certificateMark, heading{certificate.Encode(), string(roster.HandoversText()), days})); err != nil {
+		return Books{}, err
+	}
+	begin, end := max(days.From, roster.Charter.Founded), cmp.Or(days.Until, certificate.Outcome.Time)
+	return render(w, roster, certificate.Outcome, days, func(q protocol.Query) (*protocol.View, error) {
 		signed, err := c.Reader(key).ReadSigned(ctx, q)
-		if progressed(); protocol.CodeOf(err) == protocol.StaleHeight || c.Roster().Epoch() != roster.Epoch() {
+		if protocol.CodeOf(err) == protocol.StaleHeight || c.Roster().Epoch() != roster.Epoch() {
 			return nil, protocol.Errorf(protocol.StaleHeight, "the ledger moved on too far while it was read; try again when it is quieter")
 		} else if err != nil {
 			return nil, err
@@ -54,8 +63,29 @@ func WriteJournal(ctx context.Context, w io.Writer, c *client.Client, key ed2551
 		if _, err := w.Write(comment(pageMark, signed)); err != nil {
 			return nil, err
 		}
-		return signed.View(roster, q)
+		view, err := signed.View(roster, q)
+		switch {
+		case q.Kind == protocol.QueryBalances:
+			progress("Reading accounts", int64(q.Account), int64(overview.Accounts))
+		case q.Kind == protocol.QueryPastBalances:
+			progress("Reading balances", int64(q.Account), int64(overview.Accounts))
+		case err == nil && view.Journal != nil:
+			first, _, _ := protocol.ReadPosting(view.Journal.Postings) // render judges the page
+			progress("Reading payments", int64(first.Time-begin), int64(end-begin))
+		}
+		return view, err
 	})
+}
+
+// checkDays refuses days of which a block cannot tell.
+func checkDays(days protocol.Days, roster *protocol.Roster, at *protocol.Certificate) error {
+	switch {
+	case days != protocol.Days{} && roster.Committee().Rules < 2:
+		return protocol.Errorf(protocol.NewerVersion, "exporting a period takes version 2 of the rules; export the whole ledger, or move to that version first")
+	case max(days.From, days.Until) > at.Outcome.Time:
+		return protocol.Errorf(protocol.Malformed, "the ledger has not reached those days; its date in UTC is %s", at.Outcome.Time.Day())
+	}
+	return days.Check()
 }
 
 // VerifyJournal checks that a journal is exactly what WriteJournal wrote for a ledger. It needs only the charter, and no network.
@@ -90,11 +120,11 @@ func (c *comparer) verify(known *protocol.Roster) (Books, error) {
 	if string(roster.HandoversText()) != h.Handovers {
 		return Books{}, errors.New("its handovers do not follow from the charter")
 	}
-	if err := cmp.Or(roster.VerifyCertificate(certificate), known.FollowText([]byte(h.Handovers)).VerifyCertificate(certificate)); err != nil {
+	if err := cmp.Or(roster.VerifyCertificate(certificate), known.FollowText([]byte(h.Handovers)).VerifyCertificate(certificate), checkDays(h.Days, roster, certificate)); err != nil {
 		return Books{}, err
 	}
 	c.line++
-	books, err := render(c, roster, certificate.Outcome, func(q protocol.Query) (view *protocol.View, err error) {
+	books, err := render(c, roster, certificate.Outcome, h.Days, func(q protocol.Query) (view *protocol.View, err error) {
 		var signed client.Signed
 		if err := c.readComment(pageMark, &signed); err != nil {
 			return nil, err

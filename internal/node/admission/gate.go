@@ -85,7 +85,7 @@ type Gate struct {
 	// lookUps comes before Queue, for all queries.
 	lookUps   *throttle.Queue
 	lookingUp atomic.Int32
-	// stewards comes before lookUps, for their queries.
+	// stewards is for their queries, which may take seconds, and so take no turn that a sync waits for.
 	stewards *throttle.Queue
 	// recalls is the line of orders that wait for a recall to stand for them.
 	recalls *throttle.Queue
@@ -119,10 +119,9 @@ func (g *Gate) Check(ctx context.Context, priority throttle.Priority, verify fun
 
 // LookUp runs work, which answers a query signed by key, in the turn of its groups. Stewards read whole books, so they
 // have no allowance. But together they get only a quarter of the cores, which their keys share evenly.
-func (g *Gate) LookUp(ctx context.Context, reader ledger.Holder, key protocol.PublicKey, groups []any, work func()) (err error) {
+func (g *Gate) LookUp(ctx context.Context, reader ledger.Holder, key protocol.PublicKey, groups []any, work func()) error {
 	if reader.IsSteward() {
-		gone := g.stewards.Do(ctx, throttle.Ordinary, append(groups, key), func() { err = g.lookUp(ctx, groups, work) })
-		return cmp.Or(gone, err)
+		return g.stewards.Do(ctx, throttle.Ordinary, append(groups, key), work)
 	}
 	waiting, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()

@@ -19,7 +19,7 @@ import (
 var ErrDamaged = errors.New("the history index is damaged")
 
 // The seal is a file that gives the index's version. Without it the folder's contents count for nothing.
-var sealFormat = disk.Format{Magic: "TLYindex", Version: 3, Derived: true}
+var sealFormat = disk.Format{Magic: "TLYindex", Version: 4, Derived: true}
 
 // A database is Pebble, made to report a bad disk instead of ending the process or retrying for ever.
 type database struct {

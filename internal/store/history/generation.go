@@ -18,10 +18,8 @@ type generation struct {
 	postings []span
 	count    uint32 // of items
 	chunks   []*[chunkItems]item
-	accounts protocol.AccountID // the first number that no account has had
-	// newest has, by account, one more than the index of its last item. It ends at the
-	// highest account with an item, since an accepted loss leaves many numbers vacant.
-	newest []uint32
+	accounts protocol.AccountID                 // the first number that no account has had
+	newest   sparse[protocol.AccountID, uint32] // one more than the index of each account's last item
 }
 
 // chunkItems lets a generation grow without being copied.
@@ -58,8 +56,8 @@ func (g *generation) add(p *prepared) {
 		*it = item{account: account, posting: posting, body: offset}
 		g.count++
 		if account < g.accounts { // A spend to any other has bounced, and is in no payee's statement.
-			g.newest = grown(g.newest, int(account)+1)
-			it.earlier, g.newest[account] = g.newest[account], g.count
+			newest := g.newest.edit(account)
+			it.earlier, *newest = *newest, g.count
 		}
 		offset += uint32(len(bodyAt(p.bodies[offset:])))
 	}
@@ -105,10 +103,7 @@ type chain struct {
 }
 
 func (g *generation) chainOf(account protocol.AccountID) chain {
-	if int(account) >= len(g.newest) {
-		return chain{*g, 0}
-	}
-	return chain{*g, g.newest[account]}
+	return chain{*g, g.newest.get(account)}
 }
 
 // take visits a walk's items in the chain, and reports whether the walk should go on.
@@ -137,16 +132,16 @@ func (c *chain) take(w walk) bool {
 // byAccount returns the items' indexes, sorted by account and then by position.
 func (g *generation) byAccount() []uint32 {
 	unopened := g.accounts
-	next, order := make([]uint32, unopened+2), make([]uint32, g.count)
+	next, order := new(sparse[protocol.AccountID, uint32]), make([]uint32, g.count)
 	for i := range g.count {
-		next[min(g.item(i).account, unopened)+1]++
+		*next.edit(min(g.item(i).account, unopened))++
 	}
-	for account := range unopened {
-		next[account+1] += next[account]
+	bounced, before := order[g.count-next.get(unopened):], uint32(0)
+	for _, place := range next.from(0) {
+		*place, before = before, before+*place
 	}
-	bounced := order[next[unopened]:]
 	for i := range g.count {
-		place := &next[min(g.item(i).account, unopened)]
+		place := next.edit(min(g.item(i).account, unopened))
 		order[*place] = i
 		*place++
 	}

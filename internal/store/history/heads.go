@@ -11,7 +11,7 @@ const (
 	itemsPerHead = 4
 	// maxEarlierRuns is how far back a device's runs are followed before a seek in the database is quicker.
 	maxEarlierRuns = 8
-	// deviceBuckets bounds the memory for devices, whose numbers jump by millions after an accepted loss.
+	// deviceBuckets bounds the memory for devices, at 32 MiB.
 	deviceBuckets = 1 << 22
 )
 
@@ -51,7 +51,7 @@ type heads struct {
 	size        uint64 // a power of two
 	first, last uint64 // the numbers that have been added
 	ring        []head
-	latest      []uint64 // by bucket, the number of its last run
+	latest      sparse[protocol.DeviceID, uint64] // by bucket, the number of its last run
 }
 
 func newHeads(about int) heads { return heads{size: 1 << (bits.Len(uint(about)|1) - 1)} }
@@ -59,9 +59,8 @@ func newHeads(about int) heads { return heads{size: 1 << (bits.Len(uint(about)|1
 func (s *heads) add(number uint64, p *row) {
 	h := p.head()
 	if h.device != 0 {
-		bucket := h.device % deviceBuckets
-		s.latest = grown(s.latest, int(bucket)+1)
-		h.earlier, s.latest[bucket] = s.latest[bucket], number
+		latest := s.latest.edit(h.device % deviceBuckets)
+		h.earlier, *latest = *latest, number
 	}
 	if s.last = number; s.first == 0 {
 		s.first = number
@@ -82,9 +81,7 @@ func (s *heads) numbered(number uint64) *head {
 // miss the processor's cache, so each has a short loop of its own, in which the misses overlap.
 func (s *heads) find(searches []search) {
 	for i := range searches {
-		if f := &searches[i]; int(f.Device%deviceBuckets) < len(s.latest) {
-			f.number = s.latest[f.Device%deviceBuckets]
-		}
+		searches[i].number = s.latest.get(searches[i].Device % deviceBuckets)
 	}
 	for i := range searches {
 		if h := s.numbered(searches[i].number); h != nil {

@@ -9,6 +9,7 @@
 // Pebble holds the rest, which has no row for a spend:
 //
 //	a group, generation's last posting  -> the table of its pages
+//	b posting's number, page            -> some of the balances after that posting
 //	d device, a run's last seq          -> the run's number
 //	p number                            -> the posting; a long run's entries stay in the archive
 //	z                                   -> the progress at the last generation's end
@@ -49,8 +50,11 @@ type Index struct {
 	added      atomic.Uint64
 	inUse      sync.RWMutex // held for reading by all that use db, so that Close can wait for them
 
-	writing chan struct{} // has a token while a generation is written
-	written int64         // the bytes of pages, which that token guards
+	writing   chan struct{} // has a token while a generation is written
+	written   int64         // the bytes of pages, which that token guards
+	sheetDebt int64         // the items that count towards the next sheet, likewise
+
+	lateSheets lateSheets
 
 	mu       sync.RWMutex
 	progress progress
@@ -65,8 +69,9 @@ type progress struct{ Height, Postings uint64 }
 
 // saved is the row that says how far the index has come on disk.
 type saved struct {
-	Progress progress
-	Written  int64
+	Progress  progress
+	Written   int64
+	SheetDebt int64
 }
 
 // Open opens the index of an archive. One that is missing or damaged opens empty.
@@ -223,7 +228,7 @@ func (x *Index) at(ctx context.Context, height uint64, use func(progress) error)
 }
 
 func (x *Index) judge(err error) error {
-	if _, archives := errors.AsType[archiveError](err); err == nil || archives {
+	if err == nil || isArchives(err) {
 		return err
 	}
 	return x.db.fail(err)

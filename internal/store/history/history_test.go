@@ -287,7 +287,7 @@ func TestDevicesWithFarApartNumbersAreToldApartInLittleMemory(t *testing.T) {
 	for i, view := range views {
 		require.EqualValues(t, 1+i, view.Line.Amount)
 	}
-	require.Less(t, len(x.heads.latest), 100)
+	require.Len(t, x.heads.latest.pages, 1)
 }
 
 func TestOnlyThePartiesToASpendAreToldOfItAndOnlyWithItsOwnHash(t *testing.T) {

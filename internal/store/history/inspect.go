@@ -8,6 +8,7 @@ import (
 	"hash"
 	"io/fs"
 	"log/slog"
+	"reflect"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/protocol"
@@ -31,7 +32,7 @@ func (d *Digest) Add(p *protocol.Posting) {
 // Sum is the digest so far.
 func (d *Digest) Sum() protocol.Hash { return protocol.Hash(d.hash.Sum(nil)) }
 
-// Inspect reads an index that is not in use, as far as a height that its archive has, and checks that its items and
+// Inspect reads an index that is not in use, as far as a height that its archive has, and checks that its items, its sheets and
 // its rows for runs are just those that its postings call for. It returns the height that it came to, and the digest
 // of the postings. An index that is absent, or waits to be built again, has height 0.
 func Inspect(fsys disk.FS, folder string, archive Archive, limit uint64) (height uint64, digest protocol.Hash, err error) {
@@ -70,10 +71,18 @@ func Inspect(fsys disk.FS, folder string, archive Archive, limit uint64) (height
 func (r *reader) sumWanted(last uint64, postings *Digest) (sum uint64) {
 	var accounts []protocol.AccountID
 	var bodies []byte
+	balances, sheets := new(sheet), map[uint64]bool{}
+	r.each([]byte{sheetRows}, func(key, _ []byte) {
+		after, _ := splitSheetKey(key)
+		sheets[after] = true
+	})
 	for number := uint64(1); number <= last && r.err == nil; number++ {
 		granted := r.row(number).granted
 		p := row{Posting: r.posting(number)}
 		postings.Add(&p.Posting)
+		if balances.post(&p.Posting); sheets[number] && !reflect.DeepEqual(balances, r.savedSheet(number)) {
+			r.check(fmt.Errorf("its balances after posting %d are wrong", number))
+		}
 		if p.Run.Device != 0 {
 			sum += fingerprint(runRows, uint32(p.Run.Device), p.Run.Last(), number)
 		}

@@ -8,6 +8,7 @@ import (
 
 const (
 	tableRows   = 'a'
+	sheetRows   = 'b'
 	runRows     = 'd'
 	postingRows = 'p'
 )
@@ -32,6 +33,17 @@ func pairKey(rows byte, id uint32, n uint64) []byte {
 
 func splitPairKey(key []byte) (id uint32, n uint64) {
 	return binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint64(key[5:])
+}
+
+// sheetPrefix is the length of what the keys of one sheet share.
+const sheetPrefix = 9
+
+func sheetKey(after uint64, page uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte{sheetRows}, after), page)
+}
+
+func splitSheetKey(key []byte) (after uint64, page uint32) {
+	return binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint32(key[sheetPrefix:])
 }
 
 func postingKey(number uint64) []byte {

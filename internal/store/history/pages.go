@@ -147,11 +147,14 @@ func (x *Index) writeGeneration(g *generation, at progress) error {
 		if w.write(); w.err == nil {
 			w.err = x.pages.SyncData()
 		}
+		if w.err == nil {
+			w.err = x.addSheet(w.batch, g, at)
+		}
 	}
 	if w.err != nil {
 		return w.err
 	}
-	value, _ := binary.Append(nil, binary.BigEndian, saved{at, x.written})
+	value, _ := binary.Append(nil, binary.BigEndian, saved{at, x.written, x.sheetDebt})
 	_ = w.batch.Set(progressKey, value, nil)
 	return w.batch.Commit(pebble.NoSync)
 }

@@ -144,11 +144,15 @@ func fill(page *protocol.Statement, q *protocol.Query, lines []protocol.Line, at
 // Journal answers a QueryJournal.
 func (x *Index) Journal(ctx context.Context, q *protocol.Query) (*protocol.Journal, error) {
 	from, err := decodeCursor(q.Cursor)
-	if err != nil {
+	lowest, byHeight := protocol.HeightOfCursor(q.Cursor)
+	if err != nil && !byHeight {
 		return nil, err
 	}
 	page := &protocol.Journal{Postings: []byte{}}
 	err = x.read(ctx, q.Height, func(r *reader) {
+		if lowest > 0 {
+			from.Posting = r.lastAt(lowest-1) + 1
+		}
 		for number := max(from.Posting, 1); number <= r.now.Postings; number++ {
 			p := r.posting(number)
 			if r.err != nil || p.Height > q.Height {

@@ -53,6 +53,7 @@ func (x *Index) loadProgress() error {
 		return err
 	}
 	x.progress, x.written, x.growing = at.Progress, at.Written, generationAfter(at.Progress)
+	x.sheetDebt = at.SheetDebt
 	x.added.Store(at.Progress.Height)
 	info, err := x.pages.Stat()
 	if err == nil && info.Size() < x.written {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/store/archive"
@@ -15,6 +16,8 @@ type Archive interface {
 
 // An archiveError is no fault of the index. The archive is mended from peers, and the read can then be made again.
 type archiveError struct{ error }
+
+func isArchives(err error) bool { return errors.As(err, new(archiveError)) }
 
 var errUnreadable = protocol.Errorf(protocol.Unavailable, "this node cannot read part of its archive; try another")
 

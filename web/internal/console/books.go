@@ -20,10 +20,17 @@ func (b *boundedText) Write(p []byte) (int, error) {
 	return b.built.Write(p)
 }
 
-// Books returns the whole ledger as a signed hledger journal.
-func (s Steward) Books(ctx context.Context, _ None) (string, error) {
+// Dates are the first day and the last, as protocol.ParseDays takes them.
+type Dates struct{ From, To string }
+
+// Books returns some days of the ledger as a signed hledger journal.
+func (s Steward) Books(ctx context.Context, dates Dates) (string, error) {
+	days, err := protocol.ParseDays(dates.From, dates.To)
+	if err != nil {
+		return "", err
+	}
 	var text boundedText
-	_, err := export.WriteJournal(ctx, &text, s.client, s.key, func() {})
+	_, err = export.WriteJournal(ctx, &text, s.client, s.key, days, func(string, int64, int64) {})
 	return text.built.String(), err
 }
 

@@ -2,7 +2,7 @@
 
 import { call } from "../../common/core.js";
 import { download, fill, h } from "../../common/dom.js";
-import { notice, section } from "../../common/widgets.js";
+import { field, notice, section } from "../../common/widgets.js";
 import { count, day, money, month } from "../format.js";
 import { roundUp } from "../health.js";
 import { accountLink, action, empty, fileButton, table } from "../parts.js";
@@ -32,17 +32,24 @@ async function body(wish) {
   ];
 }
 
+/** @param {number} time */
+const utcDay = (time) => new Date(time).toISOString().slice(0, 10);
+
 function books() {
   const verdict = h("div", { "aria-live": "polite" });
   async function check(text) {
     fill(verdict);
-    const { height, time } = await call("verifyBooks", { text });
-    fill(verdict, notice("good", words.verified(count(height), day(time))));
+    const { height, time, from, until } = await call("verifyBooks", { text });
+    const period = from || until ? words.onlyPeriod(from && utcDay(from), until && utcDay(until - 1)) : "";
+    fill(verdict, notice("good", words.verified(count(height), day(time)) + period));
   }
+  const dates = { from: "", to: "" };
+  const dateField = (/** @type {"from" | "to"} */ end) => field(end, words.period[end], { type: "date", oninput: (event) => (dates[end] = event.target.value) });
   return section(words.books, h("div.card.stack", {},
     h("p.small.soft", {}, words.aboutBooks),
+    h("div.buttons", {}, dateField("from"), dateField("to")),
     h("div.buttons", {},
-      action(words.saveBooks, async () => download("books.journal", "text/plain", await call("books"))),
+      action(words.saveBooks, async () => download("books.journal", "text/plain", await call("books", dates))),
       fileButton(words.checkBooks, "list", check),
     ),
     verdict,
