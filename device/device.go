@@ -22,6 +22,8 @@ type Config struct {
 	// Roster need be no more than the charter's: the device keeps the
 	// handovers that it learns. Many devices may share one.
 	Roster *protocol.Roster
+	// Handovers may have what Roster.HandoversText wrote, from anybody. The device verifies only those that it lacks.
+	Handovers []byte
 	// Now is the device's clock, which may be wrong. Nil means time.Now.
 	Now func() time.Time
 	// Uptime reads a clock that cannot be set. If it and Now are both nil, the machine's is used, where it has one.
@@ -83,7 +85,7 @@ func Create(storage Home, config Config, id Identity) (*Device, error) {
 	}
 	// The first head is secret, so that entries cannot be guessed from a Standing.
 	start := position{Head: protocol.HashOf(append([]byte("tallyline/1/first-head"), id.Key...))}
-	d.log = log{base: start, end: start}
+	d.log, d.roster = log{base: start, end: start}, d.roster.FollowText(config.Handovers)
 	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device, Want: Automatic}
 	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), stampOf(d.storage)
 	if err := d.compact(); err != nil {
@@ -157,6 +159,7 @@ func (d *Device) reload(records [][]byte) {
 	if s, d.unreadable = load(d.config.Roster, records); d.unreadable != nil {
 		return
 	}
+	_ = s.follow(s.roster.FollowText(d.config.Handovers).HandoversSince(s.roster.Epoch())) // They have verified.
 	d.state = s
 	if stamp := stampOf(d.storage); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
 		_ = d.stop(copied)

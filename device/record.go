@@ -232,8 +232,8 @@ func (s *state) readPart(c *codec.Codec) {
 		s.proof = readBlob(c)
 	case partHandover:
 		h, err := protocol.DecodeConfirmation(readBlob(c))
-		if c.Fail(err) == nil {
-			s.roster, err = s.roster.Follow(*h)
+		if c.Fail(err) == nil && h.Outcome.Epoch >= s.roster.Epoch() {
+			s.roster, err = s.roster.FollowAgain(*h)
 			c.Fail(err)
 		}
 	case partStall:

@@ -50,7 +50,7 @@ func (d *Device) mayRefund(t *sales.Table, payment sales.Refundable) bool {
 	switch cannotPay := func(v protocol.DeviceView) bool { return v.Device == till && v.ReceiveOnly }; {
 	case till == 0:
 		return d.hasTurn(turn, payment.Since, view)
-	case view != nil && slices.ContainsFunc(view.Devices, cannotPay):
+	case view != nil && (slices.ContainsFunc(view.Devices, cannotPay) || slices.Contains(view.OldTills, till)):
 		return turn.covers(payment.Since) // A lost device never hears of it.
 	}
 	return till == d.Device

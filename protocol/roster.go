@@ -119,14 +119,24 @@ func (r *Roster) Follow(handovers ...Confirmation) (*Roster, error) {
 		if err := r.Verify(&h); err != nil {
 			return nil, err
 		}
-		if next := h.Result.Committee; next == nil || next.Epoch != r.Epoch()+1 || next.Check() != nil {
-			return nil, Errorf(BadProof, "the confirmation is not a handover to the next committee")
+		var err error
+		if r, err = r.FollowAgain(h); err != nil || r.Committee().Check() != nil {
+			return nil, errNoHandover
 		}
-		longer := *r
-		longer.handovers = append(slices.Clip(r.handovers), h)
-		r = &longer
 	}
 	return r, nil
+}
+
+var errNoHandover = Errorf(BadProof, "the confirmation is not a handover to the next committee")
+
+// FollowAgain adds the next handover, and checks no signature. It is only for one that the caller itself saved after Follow had passed it.
+func (r *Roster) FollowAgain(h Confirmation) (*Roster, error) {
+	if next := h.Result.Committee; next == nil || next.Epoch != r.Epoch()+1 {
+		return nil, errNoHandover
+	}
+	longer := *r
+	longer.handovers = append(slices.Clip(r.handovers), h)
+	return &longer, h.Result.Extension.Understood()
 }
 
 // StillSeated reports whether more than f of a known epoch's votes name nodes of the newest committee. It does not verify them.

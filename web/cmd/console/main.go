@@ -68,5 +68,5 @@ func open() (*console.Console, error) {
 	if err != nil {
 		return nil, err
 	}
-	return console.Open(roster, bridge.NewTransport(""), database.List("desk"), time.Now), nil
+	return console.Open(roster.FollowText(bridge.Handovers()), bridge.NewTransport(""), database.List("desk"), time.Now), nil
 }

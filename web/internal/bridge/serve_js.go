@@ -15,14 +15,13 @@ import (
 // host is what worker.js offers to the program.
 func host() js.Value { return js.Global().Get("host") }
 
-// Roster checks the charter and the handovers that were published with the app.
+// Roster checks the charter that was published with the app.
 func Roster() (*protocol.Roster, error) {
-	roster, err := protocol.ParseCharter([]byte(host().Get("charter").String()))
-	if err != nil {
-		return nil, err
-	}
-	return roster.FollowText([]byte(host().Get("handovers").String())), nil
+	return protocol.ParseCharter([]byte(host().Get("charter").String()))
 }
+
+// Handovers returns those that were published with it, unchecked.
+func Handovers() []byte { return []byte(host().Get("handovers").String()) }
 
 // A Method answers one kind of call from the page: JSON, and perhaps a picture's bytes or a long text beside it.
 type Method func(args []byte, beside js.Value) (any, error)

@@ -33,6 +33,7 @@ const keptSpends = 500
 // Config is what a wallet needs from the browser.
 type Config struct {
 	Roster    *protocol.Roster
+	Handovers []byte // as in device.Config
 	Transport client.Transport
 	// Near is the web address of a node to which the browser is already connecting, or empty.
 	Near string
@@ -75,7 +76,7 @@ func Open(config Config) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := device.Config{Roster: config.Roster, Now: config.Now, Awake: config.Awake, Recent: keptSpends}
+	settings := device.Config{Roster: config.Roster, Handovers: config.Handovers, Now: config.Now, Awake: config.Awake, Recent: keptSpends}
 	d, err := device.Create(config.home(), settings, device.Identity{Key: key})
 	if protocol.CodeOf(err) == device.DeviceExists {
 		d, err = device.Open(config.home(), settings)
