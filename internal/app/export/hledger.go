@@ -15,11 +15,11 @@ const undeliverable = "bounced"
 
 // Books say which state of the ledger a journal shows.
 type Books struct {
-	protocol.Days
-	Height   uint64        `json:"height"`
-	Time     protocol.Time `json:"time"`
-	Outcome  protocol.Hash `json:"outcome"`
-	Accounts int           `json:"accounts"` // the reserve and vacant numbers are not counted
+	protocol.Days `json:"period,omitzero"`
+	Height        uint64        `json:"height"`
+	Time          protocol.Time `json:"time"`
+	Outcome       protocol.Hash `json:"outcome"`
+	Accounts      int           `json:"accounts"` // the reserve and vacant numbers are not counted
 }
 
 // A renderer writes some days of the ledger, as of one block, for hledger, the plain-text accounting program. The journal ends

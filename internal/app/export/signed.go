@@ -26,9 +26,9 @@ const (
 const BadExport protocol.Code = "bad_export"
 
 type heading struct {
-	Certificate []byte `json:"certificate"`
-	Handovers   string `json:"handovers"`
-	protocol.Days
+	Certificate   []byte `json:"certificate"`
+	Handovers     string `json:"handovers"`
+	protocol.Days `json:"period,omitzero"`
 }
 
 func comment(mark string, v any) []byte {

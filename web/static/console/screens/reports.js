@@ -39,7 +39,7 @@ function books() {
   const verdict = h("div", { "aria-live": "polite" });
   async function check(text) {
     fill(verdict);
-    const { height, time, from, until } = await call("verifyBooks", { text });
+    const { height, time, period: { from = 0, until = 0 } = {} } = await call("verifyBooks", { text });
     const period = from || until ? words.onlyPeriod(from && utcDay(from), until && utcDay(until - 1)) : "";
     fill(verdict, notice("good", words.verified(count(height), day(time)) + period));
   }
