@@ -25,6 +25,7 @@ import (
 var notRules = strings.Fields(`
 	ledger.CheckpointVersion ledger.streamBuffer ledger.maxRowBytes ledger.pageSize ledger.newestPage ledger.pastBlocks ledger.pastRows ledger.pastBalances
 	ledger.maxScan ledger.maxPageRows ledger.Changes ledger.Bars ledger.Repeats ledger.Retries
+	ledger.ringChunk ledger.shelfPages ledger.shelfSize ledger.undatedSlot ledger.walkStep protocol.dayLength
 	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent protocol.groupMarks
 	protocol.MaxPage protocol.MaxAnswerBytes protocol.MaxUpdateSpends protocol.MaxHandIns`)
 
