@@ -105,6 +105,24 @@ func TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed(t *testing.T) {
 	require.LessOrEqual(t, confirmed, shop.balance(), "the payer lists more as confirmed than its payee has")
 }
 
+func TestALossLeavesOwnPaymentsInDoubtThroughRefillsAndRestartsUntilTheyAreAskedAbout(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer := w.open(0), w.open(1000_00)
+	shop.sellsTo(payer, 1_00)
+	require.NoError(t, payer.refresh())
+	w.taken.Store(true)
+	w.acceptLoss()
+	for _, unsure := range []int{1, 0} {
+		for range 10 { // its record is rewritten on the way
+			fixture.Must(New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Sync(t.Context(), payer.Device, 0))
+			restarted := fixture.Must(device.Open(payer.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now}))
+			require.Len(t, fixture.Must(restarted.Unsure()), unsure)
+			shop.sellsTo(payer, 1_00)
+		}
+		require.NoError(t, payer.refresh())
+	}
+}
+
 func TestALongLogIsConfirmedAfterItsGrantWasLost(t *testing.T) {
 	for _, spends := range []int{protocol.MaxSegmentEntries, protocol.MaxSegmentEntries + 1} {
 		w := newBackedUp(t)
@@ -148,8 +166,11 @@ func TestATillDoesNotTurnAwayAnHonestDeviceThatHasALostCheatsNumber(t *testing.T
 	honest := w.open(100_00)
 	require.Equal(t, cheat.Identity().Device, honest.Identity().Device)
 	require.NoError(t, shop.refresh())
-	_, err = shop.Receive(fixture.Must(honest.Pay(device.Bill{To: shop.number(), Amount: 5_00})).Receipt)
-	require.NoError(t, err)
+	receipt := fixture.Must(honest.Pay(device.Bill{To: shop.number(), Amount: 5_00})).Receipt
+	restarted := fixture.Must(device.Open(shop.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now}))
+	for _, till := range []*device.Device{shop.Device, restarted} {
+		require.Equal(t, protocol.OK, fixture.Must(till.Receive(receipt)).Why)
+	}
 }
 
 func TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered(t *testing.T) {

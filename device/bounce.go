@@ -1,6 +1,7 @@
 package device
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -27,9 +28,39 @@ const displaced = Pending + 1
 // presumed is displaced until the ledger has an entry with its number. The other copy may yet hand over the very same one.
 const presumed = displaced + 1
 
+// A strayFact is a stray's Progress, as of an epoch. In the record, that is the epoch of the last handover before it.
+type strayFact struct {
+	Progress
+	epoch uint32
+}
+
+// stray returns a spend's Progress if it has strayed. So has any whose fate is from before an accepted loss.
+func (s *state) stray(seq uint64) (_ Progress, strayed bool) {
+	f, found := s.strays[seq]
+	if found && s.counts(f.epoch) {
+		return f.Progress, true
+	}
+	return Saved, seq > s.log.base.Seq && (found || seq <= s.doubted())
+}
+
+// strayed yields the numbers of those in the log, in order.
+func (s *state) strayed() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		last := s.doubted()
+		for seq := range s.strays {
+			last = max(last, seq)
+		}
+		for seq := s.log.base.Seq + 1; seq <= min(last, s.log.end.Seq); seq++ {
+			if _, strayed := s.stray(seq); strayed && !yield(seq) {
+				return
+			}
+		}
+	}
+}
+
 // progress says how far one of the device's own entries has got.
 func (s *state) progress(seq uint64) Progress {
-	if progress, strayed := s.strays[seq]; progress >= displaced {
+	if progress, strayed := s.stray(seq); progress >= displaced {
 		return Refused
 	} else if strayed {
 		return progress
@@ -41,13 +72,13 @@ func (s *state) progress(seq uint64) Progress {
 
 // isInDoubt reports whether the device has yet to ask what came of one of its spends.
 func (s *state) isInDoubt(seq uint64) bool {
-	progress, strayed := s.strays[seq]
+	progress, strayed := s.stray(seq)
 	return strayed && progress == Saved
 }
 
 // whyRefused tells a spend that was confirmed and came back from one whose number another copy has used.
 func (s *state) whyRefused(seq uint64) protocol.Code {
-	if s.strays[seq] >= displaced {
+	if progress, _ := s.stray(seq); progress >= displaced {
 		return RestoredCopy
 	}
 	return Bounced
@@ -58,7 +89,7 @@ func (s *state) refuseSpend(seq uint64, e protocol.Entry, how Progress) {
 	if s.progress(seq) != Refused {
 		s.noteStray(stray{seq, how})
 		s.notify(Notice{PaymentRefused, s.whyRefused(seq), e.Amount, e.To, protocol.SpendID{Device: s.Device, Seq: seq}})
-	} else if s.strays[seq] == presumed && how != presumed {
+	} else if s.strays[seq].Progress == presumed && how != presumed {
 		s.noteStray(stray{seq, how})
 	}
 }
@@ -66,7 +97,8 @@ func (s *state) refuseSpend(seq uint64, e protocol.Entry, how Progress) {
 // confirm takes in that the log is confirmed up to a Standing's tip.
 func (d *Device) confirm(s *protocol.Standing) {
 	before, known := d.Confirmed, min(d.Accounts, s.Accounts) // a rollback may have dropped some accounts
-	d.Confirmed, d.Accounts = s.Tip, s.Accounts
+	d.setConfirmed(s.Tip)
+	d.Accounts = s.Accounts
 	if d.config.Recent == 0 || s.Tip == before {
 		return
 	}
@@ -94,7 +126,7 @@ func (d *Device) doubtSpends() {
 // stopAsCopy stops a device whose log is not the one that is confirmed up to tip.
 func (d *Device) stopAsCopy(tip uint64) error {
 	for seq, e := range d.log.all() {
-		switch progress, known := d.strays[seq]; {
+		switch progress, known := d.stray(seq); {
 		case progress == Confirmed:
 		case seq > tip:
 			d.refuseSpend(seq, e, presumed)
@@ -110,11 +142,11 @@ func (d *Device) stopAsCopy(tip uint64) error {
 // Unsure lists the device's spends whose fate it must ask about.
 func (d *Device) Unsure() ([]Payment, error) {
 	return get(d, func() (list []Payment, _ error) {
-		if len(d.strays) == 0 {
+		if len(d.strays) == 0 && d.doubted() <= d.log.base.Seq {
 			return nil, nil
 		}
 		for seq, e := range d.log.all() {
-			if progress, strayed := d.strays[seq]; strayed && (progress == Saved || progress == presumed) {
+			if progress, strayed := d.stray(seq); strayed && (progress == Saved || progress == presumed) {
 				list = append(list, Payment{Seq: seq, Entry: e})
 			}
 		}
@@ -148,9 +180,9 @@ func (s *state) noteStray(y stray) {
 
 func (s *state) putStray(y stray) {
 	if s.strays == nil {
-		s.strays = map[uint64]Progress{}
+		s.strays = map[uint64]strayFact{}
 	}
-	s.strays[y.Seq] = y.Progress
+	s.strays[y.Seq] = strayFact{y.Progress, s.roster.Epoch()}
 }
 
 func (s *state) readStray(c *codec.Codec) {
@@ -163,11 +195,12 @@ func (s *state) readStray(c *codec.Codec) {
 
 // appendStrays adds the strays to a record, and drops those that no longer matter.
 func (s *state) appendStrays(b []byte) []byte {
-	maps.DeleteFunc(s.strays, func(seq uint64, p Progress) bool {
-		return seq <= s.log.base.Seq || p == Confirmed && seq <= s.Confirmed
+	maps.DeleteFunc(s.strays, func(seq uint64, f strayFact) bool {
+		return seq <= s.log.base.Seq || f.Progress == Confirmed && s.counts(f.epoch) && s.doubted() < seq && seq <= s.Confirmed
 	})
-	for _, seq := range slices.Sorted(maps.Keys(s.strays)) {
-		b = appendPart(b, partStray, &stray{seq, s.strays[seq]})
+	for seq := range s.strayed() {
+		progress, _ := s.stray(seq)
+		b = appendPart(b, partStray, &stray{seq, progress})
 	}
 	return b
 }

@@ -137,11 +137,6 @@ func (d *Device) do(operation func() error) error {
 	if d.unreadable != nil {
 		return d.unreadable
 	}
-	if d.rewrite { // The last operation had no room to upgrade the device, and this one must not seem to fail and be saved later.
-		if err := d.upgrade(); err != nil {
-			return err
-		}
-	}
 	d.tick(protocol.TimeOf(d.config.Now()), d.config.Uptime())
 	refusal := operation()
 	if err := d.save(); err != nil {
@@ -251,9 +246,6 @@ func (s *state) follow(handovers []protocol.Confirmation) error {
 		return err
 	}
 	s.unsaved = appendHandovers(s.unsaved, roster.HandoversSince(s.roster.Epoch()))
-	if roster.LossAcceptedSince(s.roster.Epoch()) {
-		s.doubtThePast()
-	}
 	s.roster = roster
 	return nil
 }

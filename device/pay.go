@@ -207,13 +207,6 @@ func (d *Device) mayHavePaid(request Bill) bool {
 func (s *state) notePaid(request Bill) {
 	if request.Made > s.latestPaid {
 		s.latestPaid = request.Made
-		s.unsaved = s.appendLatestPaid(s.unsaved)
+		s.unsaved = appendUnlessZero(s.unsaved, partLatestPaid, s.latestPaid)
 	}
-}
-
-func (s *state) appendLatestPaid(b []byte) []byte {
-	if s.latestPaid == 0 {
-		return b
-	}
-	return appendNumber(append(b, partLatestPaid), int64(s.latestPaid))
 }

@@ -59,8 +59,8 @@ func (d *Device) check(receipt *protocol.Receipt) (c sales.Checked, _ error) {
 	c.Found.Add(sales.BeyondTerms, stall.Terms.Nothing || stall.Terms.Age > 0 && age > stall.Terms.Age+ShowWithin)
 	for _, stopped := range stall.stopped {
 		barred := slices.Contains(stopped.Barred, grant.Device)
-		c.Barred = c.Barred || barred && !stall.outdated()
-		c.Found.Add(sales.BarOffPath, barred && stall.outdated())
+		c.Barred = c.Barred || barred && d.knowsStopped()
+		c.Found.Add(sales.BarOffPath, barred && !d.knowsStopped())
 		c.Found.Add(sales.PayerGone, slices.Contains(stopped.Lost, grant.Device))
 	}
 	c.Most = stall.Terms.Most

@@ -24,7 +24,7 @@ const (
 	partForgotten               // only in version 1
 	partStray                   // a stray
 	partStall                   // a stallHeader, then a blob: the name card
-	partStopped                 // a day, then a blob: devices to remember until then
+	partStopped                 // a day, then a blob: devices to remember until then; day 0 forgets them all
 	partRival                   // only in version 1
 	partTimedClock              // as partClock, then the step of the uptime
 	partAnswer                  // only in version 1
@@ -38,6 +38,8 @@ const (
 	partNamesMoved              // nothing
 	partTableVersion            // the numbers of a sales.Reach
 	partNameUsed                // a name's fingerprint
+	partStamps                  // the stamps
+	partInherited               // the state's inherited
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -61,6 +63,14 @@ func appendNumber(b []byte, n int64) []byte {
 	return c.Buffer()
 }
 
+// appendUnlessZero adds a part that is one time.
+func appendUnlessZero(b []byte, kind byte, n protocol.Time) []byte {
+	if n == 0 {
+		return b
+	}
+	return appendNumber(append(b, kind), int64(n))
+}
+
 func readNumber(c *codec.Codec) (n int64) {
 	codec.Signed(c, &n)
 	return n
@@ -80,6 +90,9 @@ func appendHandovers(b []byte, handovers []protocol.Confirmation) []byte {
 
 func (s *state) noteCore() {
 	s.unsaved = appendNumber(appendPart(s.unsaved, partCore, &s.core), int64(s.log.base.Seq))
+	if s.stamps != (stamps{}) {
+		s.unsaved = appendPart(s.unsaved, partStamps, &s.stamps)
+	}
 	s.savedClock = s.Clock
 }
 
@@ -106,9 +119,7 @@ func (d *Device) save() error {
 	// Rewriting only when most of the storage is dead keeps the cost linear.
 	const coreSize, handoverSize, noticeSize = 600, 2000, 50
 	live := coreSize + len(d.proof) + len(d.log.data) + d.answersSize() + d.stall.size() + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
-	if d.stored += len(d.unsaved); d.old != nil && d.rewrite {
-		return d.upgrade()
-	} else if d.old == nil && (d.stored > 2*live || d.rewrite) {
+	if d.stored += len(d.unsaved); d.old == nil && d.stored > 2*live {
 		return d.compact()
 	}
 	err := d.storage.Append(d.unsaved)
@@ -122,7 +133,7 @@ func (d *Device) save() error {
 // compact replaces the storage's records with one that holds the whole state.
 func (d *Device) compact() error {
 	record := d.whole()
-	d.stored, d.rewrite = len(record), false
+	d.stored = len(record)
 	return d.storage.Replace(record)
 }
 
@@ -152,7 +163,10 @@ func (s *state) whole() []byte {
 	for _, n := range s.notices {
 		record = n.appendPart(record)
 	}
-	record = s.appendVersion(s.appendLatestPaid(s.turns.appendPart(s.appendAnswers(record))))
+	record = s.turns.appendPart(s.appendAnswers(record))
+	record = appendUnlessZero(record, partInherited, s.inherited)
+	record = appendUnlessZero(record, partLatestPaid, s.latestPaid)
+	record = s.appendVersion(record)
 	s.unsaved = nil
 	return record
 }
@@ -176,7 +190,10 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 		} else if c.Err() != nil {
 			return s, fmt.Errorf("%w (record %d: %v)", ErrCorrupt, i+1, c.Err())
 		}
-		s.stored += len(record)
+		if s.stored += len(record); i == 0 && s.old != nil { // That format began a new list at each loss.
+			epoch := s.roster.Epoch()
+			s.stamps = stamps{Newest: epoch, AtHome: epoch, Stopped: epoch, Confirmed: epoch}
+		}
 	}
 	inLog := func(seq uint64) bool { return s.log.base.Seq <= seq && seq <= s.log.end.Seq }
 	if s.Ledger != roster.Ledger || !inLog(s.Confirmed) || s.Grant.Request != 0 && !inLog(s.Grant.Tip) {
@@ -255,6 +272,10 @@ func (s *state) readPart(c *codec.Codec) {
 		c.Struct(s.turns)
 	case partLatestPaid:
 		s.latestPaid = protocol.Time(readNumber(c))
+	case partStamps:
+		c.Struct(&s.stamps)
+	case partInherited:
+		s.inherited = protocol.Time(readNumber(c))
 	case partStray:
 		s.readStray(c)
 	case 0, partStart:

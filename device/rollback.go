@@ -55,7 +55,8 @@ func (d *Device) resumeAfterRollback(f *protocol.Confirmation) error {
 	if d.doubtSpends(); s.Tip < d.log.base.Seq {
 		return d.stop(stranded)
 	}
-	d.Confirmed, d.Epoch, d.Grant = min(d.Confirmed, s.Tip), f.Outcome.Epoch, grant{}
+	d.setConfirmed(min(d.Confirmed, s.Tip))
+	d.Epoch, d.Grant = f.Outcome.Epoch, grant{}
 	d.Basis = protocol.Basis{Request: s.Request, Allowance: min(d.log.end.Used-d.log.at(d.Confirmed).Used, protocol.MaxAmount)}
 	return protocol.Ahead.Err()
 }
@@ -77,8 +78,9 @@ func (d *Device) isOwnAccount(account protocol.AccountID, origin protocol.Origin
 func (d *Device) FoundOn(askedIn uint32, view *protocol.AccountView) (own bool, _ error) {
 	return heed(d, askedIn, func() (bool, error) {
 		own := view.Account == d.Account && view.Origin == d.Origin
-		if own != d.AtHome {
+		if own != d.atHome() {
 			d.AtHome = own
+			d.restamp(&d.stamps.AtHome)
 			d.noteCore()
 		}
 		return own, nil
@@ -88,11 +90,10 @@ func (d *Device) FoundOn(askedIn uint32, view *protocol.AccountView) (own bool, 
 // ErrOvertaken refuses an answer that may be from before an accepted loss.
 var ErrOvertaken = protocol.Errorf(protocol.Unavailable, "the committee has just recovered from a loss; sync again")
 
-// heed is get for an answer that was asked for in an epoch. Another program may since have told the device of a loss, and
-// the device doubts the past only once, so it must take in no more of it.
+// heed is get for an answer that was asked for in an epoch. Another program may since have told the device of a loss.
 func heed[T any](d *Device, askedIn uint32, operation func() (T, error)) (T, error) {
 	return get(d, func() (T, error) {
-		if d.roster.LossAcceptedSince(askedIn) {
+		if !d.counts(askedIn) {
 			return *new(T), ErrOvertaken
 		}
 		return operation()
@@ -133,38 +134,16 @@ func (d *Device) noteEnrolment() {
 func (d *Device) Height(roster *protocol.Roster) (uint64, error) {
 	return get(d, func() (uint64, error) {
 		err := d.follow(roster.HandoversSince(d.roster.Epoch()))
-		return d.Newest, err
+		return d.newest(), err
 	})
 }
 
 // Saw notes the height of a verified answer, before anybody is shown it.
 func (d *Device) Saw(answer protocol.Stamp) error {
 	return d.heed(answer.Epoch, func() error {
-		if d.saw(answer.Epoch, answer.Height) {
+		if d.saw(answer) {
 			d.noteCore()
 		}
 		return nil
 	})
-}
-
-func (s *state) saw(epoch uint32, height uint64) (newer bool) {
-	if newer = height > s.Newest && epoch <= s.roster.Epoch() && !s.roster.LossAcceptedSince(epoch); newer {
-		s.Newest = height
-	}
-	return newer
-}
-
-// doubtThePast is for a device that learns of an accepted loss. All that the committee told it before may be gone, and the numbers
-// of devices may be given out again. So it asks again about its own spends, paid or refused.
-// The facts in its record share one stamp, its newest. Those in its table have their own.
-func (s *state) doubtThePast() {
-	for seq := range s.log.all() {
-		if s.progress(seq).Settled() {
-			s.putStray(stray{seq, Saved})
-		}
-	}
-	if s.stall != nil {
-		s.stall.Heard = 0
-	}
-	s.Newest, s.AtHome, s.rewrite = 0, false, true
 }

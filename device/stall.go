@@ -27,7 +27,7 @@ type stall struct {
 type stallHeader struct {
 	Asked bool // it has made a request
 	Terms Terms
-	Heard protocol.Time // it knows of every device that was stopped before this; 0 after an accepted loss
+	Heard protocol.Time // it knows of every device that was stopped before this
 }
 
 // Terms are what a payee takes on a receipt alone. A zero field sets no limit.
@@ -96,7 +96,7 @@ type Till struct {
 func (d *Device) Till() (Till, error) {
 	return get(d, func() (till Till, err error) {
 		s := d.ownStall()
-		if till = (Till{Terms: s.Terms, InUse: s.Asked, StoppedSince: max(s.Heard, 1)}); !s.Asked {
+		if till = (Till{Terms: s.Terms, InUse: s.Asked, StoppedSince: d.stoppedSince()}); !s.Asked {
 			err = d.consult(func(t *sales.Table) { till.InUse = t.HasTaken })
 		}
 		return till, err
@@ -122,9 +122,11 @@ func (d *Device) KeepName(card *protocol.NameCard) error {
 
 // keepStopped takes in the devices that the committee had stopped by a certified time, and forgets those whose grants have expired.
 func (d *Device) keepStopped(asOf protocol.Time, news protocol.Stopped) {
-	if d.ownStall().outdated() { // the news is then the whole list
-		d.stall.stopped = nil
-		d.editStall(func(*stall) { d.rewrite = true })
+	if !d.knowsStopped() { // the news is then the whole list
+		d.editStall(func(s *stall) { s.Heard, s.stopped = 0, nil })
+		d.unsaved = appendStopped(d.unsaved, 0, new(protocol.Stopped))
+		d.restamp(&d.stamps.Stopped)
+		d.noteCore()
 	}
 	d.hear(asOf)
 	maps.DeleteFunc(d.ownStall().stopped, func(day protocol.Time, _ *protocol.Stopped) bool { return day <= asOf })
@@ -136,9 +138,6 @@ func (d *Device) keepStopped(asOf protocol.Time, news protocol.Stopped) {
 		d.unsaved = appendStopped(d.unsaved, day, &news)
 	}
 }
-
-// outdated reports whether the list of stopped devices is from before an accepted loss. Others may have those numbers now.
-func (s *stall) outdated() bool { return s.Heard == 0 && len(s.stopped) > 0 }
 
 func (s *stall) addStopped(day protocol.Time, news *protocol.Stopped) {
 	if s.stopped == nil {
@@ -261,6 +260,8 @@ func (s *state) readStopped(c *codec.Codec) {
 	c.Struct(&day)
 	if stopped, err := protocol.DecodeStopped(readBlob(c)); c.Fail(err) == nil {
 		s.stall = s.ownStall()
-		s.stall.addStopped(day, stopped)
+		if s.stall.addStopped(day, stopped); day == 0 {
+			s.stall.stopped = nil
+		}
 	}
 }

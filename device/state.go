@@ -12,15 +12,17 @@ import (
 // change in unsaved; record.go has the format.
 type state struct {
 	core
+	stamps  stamps
 	log     log
-	proof   []byte              // the encoded confirmation of Grant, which receipts show; with no grant, the latest
-	strays  map[uint64]Progress // by sequence number; see bounce.go
+	proof   []byte               // the encoded confirmation of Grant, which receipts show; with no grant, the latest
+	strays  map[uint64]strayFact // by sequence number; see bounce.go
 	notices []Notice
 	answers map[protocol.Hash]*answer
 	stall   *stall // nil until it needs one
 	turns   *turns // nil until it has had one
 	roster  *protocol.Roster
 
+	inherited  protocol.Time // a turn from up to this time began under release 1.0.0
 	latestPaid protocol.Time // the latest date of any single request that it has paid
 
 	usedNames  []int64 // the fingerprints of those that are not Brief
@@ -31,7 +33,6 @@ type state struct {
 	old            *version1 // nil once it is upgraded
 
 	unsaved    []byte // the record that the operation under way will write
-	rewrite    bool   // it has changed more than unsaved says
 	savedClock clock
 	stored     int // bytes in the storage
 }

@@ -233,7 +233,7 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 		return d.stopAsCopy(d.log.end.Seq + 1)
 	}
 	d.confirm(s)
-	d.saw(f.Outcome.Epoch, f.Outcome.Height)
+	d.saw(protocol.Stamp{Epoch: f.Outcome.Epoch, Height: f.Outcome.Height})
 	if f.Outcome.Time > d.Heard.Time {
 		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall, Exact: d.Clock.Up.Boot != 0 && d.config.Awake == nil}
 	}

@@ -82,7 +82,7 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 	var t *sales.Table
 	err := store.Update(func(w ordered.Writer) error {
 		t = sales.Open(w, sales.Context{
-			Standpoint: sales.Standpoint{Roster: d.roster, Dropped: d.Life&dropped != 0, AtHome: d.AtHome},
+			Standpoint: sales.Standpoint{Roster: d.roster, Dropped: d.Life&dropped != 0, AtHome: d.atHome()},
 			Owner:      protocol.PublicKey(d.Key[ed25519.SeedSize:]), Account: d.Account, Device: d.Device, Log: (*ownPayments)(&d.state),
 			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window, DropLines: d.config.DropLines,
 		})
@@ -133,7 +133,7 @@ func (o *ownPayments) Payments(after uint64, text string) iter.Seq[*sales.Sale] 
 	s := (*state)(o)
 	after = min(after, s.Confirmed)
 	from := after
-	for seq := range s.strays {
+	for seq := range s.strayed() {
 		if s.progress(seq) != Confirmed {
 			from = min(from, seq-1)
 		}
@@ -142,7 +142,7 @@ func (o *ownPayments) Payments(after uint64, text string) iter.Seq[*sales.Sale] 
 		row := new(sales.Sale)
 		for seq, e := range s.log.search(from, []byte(text)) {
 			*row = sales.Sale{Kind: protocol.MovedBySpend, SpendID: protocol.SpendID{Device: s.Device, Seq: seq}, From: s.Account, Entry: e, Marks: sales.Own}
-			switch row.Answer.Stamp = s.roster.Stamp(s.Newest); s.progress(seq) {
+			switch row.Answer.Stamp = s.roster.Stamp(s.newest()); s.progress(seq) {
 			case Confirmed:
 				row.Answer.Fate, row.Answer.At = sales.Paid, s.Heard.Time
 			case Refused:

@@ -33,3 +33,23 @@ func TestATurnKeepsItsDateUntilARollbackUndoesTheLoss(t *testing.T) {
 		till.restart()
 	}
 }
+
+func TestOnlyASuccessorFromBeforeTheUpgradeNeedNotWaitForItsTurn(t *testing.T) {
+	for _, migrated := range []bool{false, true} {
+		c, _, till := newPair(t)
+		now, self := protocol.TimeOf(c.Now()), till.Identity().Device
+		view := &protocol.AccountView{Height: 9, Time: now, Devices: []protocol.DeviceView{{Device: self - 1, Lost: true}, {Device: self}}}
+		require.NoError(t, till.KeepAccount(view))
+		if record := till.whole(); migrated { // with no table, the two formats differ only in their number
+			record[1], till.memory = 1, new(Memory)
+			require.NoError(t, till.memory.Append(record))
+		}
+		for range 2 {
+			till.restart()
+			require.NoError(t, till.KeepAccount(view))
+			turns := till.ownTurns()
+			require.Equal(t, []bool{migrated, migrated}, []bool{till.hasTurn(turns.Takes, now+1, view), till.hasTurn(turns.Refunds, now+1, view)})
+			require.False(t, till.hasTurn(turns.Takes, now-1, view), "that was the lost device's")
+		}
+	}
+}

@@ -14,9 +14,9 @@ func (d *Device) Inquire(epoch uint32, about []*sales.Question, till bool) (prot
 	}
 	err := d.heed(epoch, func() error {
 		return d.consult(func(t *sales.Table) {
-			q.Account, q.Height, q.Since = d.Account, d.Newest, t.Top
-			if s := d.ownStall(); till || s.Asked || t.HasTaken {
-				q.StoppedSince, q.Named = max(s.Heard, 1), true
+			q.Account, q.Height, q.Since = d.Account, d.newest(), t.Top
+			if till || d.ownStall().Asked || t.HasTaken {
+				q.StoppedSince, q.Named = d.stoppedSince(), true
 			}
 		})
 	})
@@ -27,7 +27,7 @@ func (d *Device) Inquire(epoch uint32, about []*sales.Question, till bool) (prot
 // has stopped, and work puts the rest in the table. If whole is set, the device also keeps the account, as Keep does.
 func (d *Device) Apply(askedIn uint32, u *protocol.Update, whole bool, work func(*sales.Table)) error {
 	return d.heed(askedIn, func() error {
-		if len(u.Fates)+len(u.News) > 0 && d.saw(askedIn, u.Account.Height) {
+		if len(u.Fates)+len(u.News) > 0 && d.saw(protocol.Stamp{Epoch: askedIn, Height: u.Account.Height}) {
 			d.noteCore()
 		}
 		if d.keepStopped(u.Account.Time, u.Stopped); !whole {
@@ -56,8 +56,8 @@ func (d *Device) keep(view *protocol.AccountView, work func(*sales.Table)) error
 	if err != nil {
 		return err
 	}
-	for seq := range d.strays {
-		if d.isInDoubt(seq) && seq > d.log.base.Seq { // its member has yet to be told if it bounced
+	for seq := range d.strayed() {
+		if d.isInDoubt(seq) { // its member has yet to be told if it bounced
 			recorded = min(recorded, seq-1)
 		}
 	}

@@ -44,7 +44,7 @@ func (s *state) readOldPart(kind byte, c *codec.Codec) {
 
 // finish takes over the answers and notices that are about receipts.
 func (o *version1) finish(s *state) {
-	o.Epoch = s.roster.Epoch()
+	o.Epoch, s.inherited = s.roster.Epoch(), s.ownTurns().Time
 	for name, a := range s.answers {
 		if a.receipt == "" && a.To == 0 && a.digest == "" {
 			o.Untold = append(o.Untold, sales.OldVerdict{Seq: a.Seq, Amount: a.Amount, Time: a.Time})

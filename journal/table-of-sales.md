@@ -15,7 +15,7 @@ Nothing was indexed. In Chromium at a quarter of its speed, a till whose account
 | A row's key | its date, and the device's own count | Keyed by payer, number and hash, each sync would write to as many pages as it has lines, and each list would be a join. Only a 20-byte index entry is scattered now. The date is the payer's only within bounds that the till or the ledger sets, which is what ends 884. |
 | What was wrong with a receipt | a set of findings, of which the worst gives the reason | One stored reason had to be patched when stretches arrived, or the statement listed the payment. |
 | The device's own payments | in the log alone, until the statement has them | Copying them into the table would give a payment two commits, and let a damaged table stop paying. The cost is that a list merges in the log's tail. |
-| A loss | one pass over the rows rebuilds the indexes, and changes no fact | Testing stamps on reading gives each row's state, but cannot say which rows to ask about, or keep totals. The log's few facts share one stamp, and are still rewritten together. |
+| A loss | one pass over the rows rebuilds the indexes, and changes no fact | Testing stamps on reading gives each row's state, but cannot say which rows to ask about, or keep totals. The record's few facts are stamped too, and tested on reading. They were first rewritten together at each loss, which made a folder of the old format upgrade itself before it could pay again. |
 | A stamp | epoch and height; any accepted loss ends all earlier ones | We first meant a fact below the restart's height to survive. But nodes that were rolled back may use those heights again before anybody notices. |
 | The window | a grant's lifetime, or 50,000 rows if that is more | A window of time alone would take a household's history off its phone for no gain. |
 | Forgetting | a bill, its parts and their refunds together | One part at a time makes a paid bill look owed. |
@@ -54,7 +54,6 @@ We also wanted fewer lines, and have a third more. About 1,400 are the ordered s
 
 ## What is left
 
-- The fates of the device's own payments, and its list of stopped devices, are still in its record, and `doubtThePast` rewrites them after a loss.
 - Package `device` repeats the names of the table's states and codes as aliases.
 - `lab/story` and the markets use `Light` devices, which keep no statement. Only the random stories in `member` and the browser's storm cover the table with one.
 - Tests that forge receipts, stage a rush or script the nodes are still Go, in `client` and `device`. The rest are transcripts in `member/testdata`.

@@ -165,6 +165,19 @@ func TestTheFrozenTillPaysThoughItHasNoRoomToBeUpgraded(t *testing.T) {
 	require.NotZero(t, fixture.Must(a.Pay(t.Context(), nil, device.Name{Text: "rent"}, draft)).Repeated)
 }
 
+func TestTheFrozenTillDoubtsThePastAndPaysAfterALossThoughItHasNoRoom(t *testing.T) {
+	f := copyFrozenTill(t)
+	a, _ := f.open(0)
+	require.NotZero(t, fixture.Must(a.Device.Height(a.Device.Roster())))
+	require.NoError(t, a.Device.Learn(a.Device.Roster().FollowText([]byte(f.Loss))))
+	fixture.Must(a.Device.Pay(device.Bill{To: 2, Amount: 1}))
+	for _, writes := range []int{0, math.MaxInt, math.MaxInt} { // the second upgrades it
+		a, _ = f.open(writes)
+		fixture.Must(a.Device.Status())
+		require.Zero(t, fixture.Must(a.Device.Height(a.Device.Roster())))
+	}
+}
+
 func TestTheFrozenTillIsUpgradedThoughOneOfItsListsIsDamaged(t *testing.T) {
 	for list, check := range map[string]func(*frozenTill, *device.Device) bool{
 		"history/statement-2": func(_ *frozenTill, d *device.Device) bool { return fixture.Must(d.Statement()).Lacks() },
