@@ -84,6 +84,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 |---|---|
 | [Audits and exports](audit.md) | A block keeps the key of each sealed tail, and an export keeps the signed answers that it was made from. |
 | [Mirrors](mirrors.md) | A mirror fetches as a node does, but is no peer. The nodes measure its lag, and fetch from it only while frozen. |
+| [Snapshots](snapshots.md) | f+1 nodes sign a checkpoint. A node votes from it and fetches its history later, and only whole archives offer one. |
 | [What a block keeps](what-a-block-keeps.md) | A block keeps only the commands that changed something, so replays cost no disk. |
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |

@@ -217,8 +217,13 @@ func (r *Roster) VerifyVotes(t *Certificate) error {
 	case len(t.Votes) < committee.Quorum():
 		return Errorf(BadProof, "%d nodes have signed, and it takes %d", len(t.Votes), committee.Quorum())
 	}
-	message, previous := o.message(r.EpochID(o.Epoch)), -1
-	for _, v := range t.Votes {
+	return r.verifyEach(committee, o.message(r.EpochID(o.Epoch)), t.Votes)
+}
+
+// verifyEach checks that votes are signatures of a message by different nodes of a committee.
+func (r *Roster) verifyEach(committee *Committee, message []byte, votes []Vote) error {
+	previous := -1
+	for _, v := range votes {
 		if v.Node <= previous || v.Node >= len(committee.Nodes) {
 			return Errorf(BadProof, "the votes are not from different nodes of the committee")
 		}

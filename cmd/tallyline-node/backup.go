@@ -14,12 +14,15 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/mirror"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 type copied struct {
 	Dir    string `json:"dir"`
 	Height uint64 `json:"height"`
-	noKey  bool
+	// Checkpoint is the height from which a node would replay it.
+	Checkpoint uint64 `json:"checkpoint"`
+	noKey      bool
 }
 
 func (r copied) Text(w io.Writer) {
@@ -37,7 +40,7 @@ func backupCommand() *cobra.Command {
 		Use:   "backup (--dir DIR | --follow --charter FILE) --to BACKUP",
 		Short: "Copy a node's key, configuration and archive, or keep a mirror of the archive",
 		Long: `Copy all of a node that cannot be made again: its key, its configuration, the
-charter and the archive. The node may be running.
+charter and the archive, with its newest checkpoint. The node may be running.
 
 Backing up to the same folder again adds the new blocks, reads all the old ones,
 and mends any that are damaged. It fails if it cannot. If the node has
@@ -93,8 +96,9 @@ func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore --from BACKUP --dir DIR",
 		Short: "Make a node's folder from a backup",
-		Long: `Make a node's folder from a backup, however old. When the node starts, it replays
-the archive and fetches the rest from its peers before it votes or answers.
+		Long: `Make a node's folder from a backup, however old. When the node starts, it loads
+the backup's checkpoint and fetches the rest from its peers before it votes or answers.
+If this command is stopped, run it again: it goes on where it was.
 
 A mirror has no node's key. To restore from one, DIR must already have the node's
 node.key and config.json, and no data that a node has run on.
@@ -131,12 +135,28 @@ func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cl
 	if err != nil {
 		return nil, err
 	}
+	checkpoint, err := copyCheckpoint(source, target)
+	if err != nil {
+		return nil, err
+	}
 	if restoring {
 		if err := store.CheckEnd(disk.OS, source.StoreDir()); err != nil {
 			return nil, fmt.Errorf("%w, so %s has only the backup's first %d blocks; its node can be started, and fetches the rest if its peers have them; if none has, try another backup", err, to, height)
 		}
 	}
-	return copied{Dir: to, Height: height, noKey: noKey}, nil
+	return copied{Dir: to, Height: height, Checkpoint: checkpoint, noKey: noKey}, nil
+}
+
+// copyCheckpoint trusts a folder that has the node's key as it would the node's own disk. Any other may be a stranger's,
+// and its checkpoint needs the nodes' signatures.
+func copyCheckpoint(source, target *home.Home) (height uint64, err error) {
+	var roster *protocol.Roster
+	if !source.HasKey() {
+		if roster, err = membership.LoadRoster(target); err != nil {
+			return 0, err
+		}
+	}
+	return store.CopyCheckpoint(disk.OS, source.StoreDir(), target.StoreDir(), roster)
 }
 
 // copyHome copies what lies outside the data. A source with no node's key can give only its charter.

@@ -47,15 +47,29 @@ func (s *committeeStatus) judge(f int, now time.Time) {
 			s.warn("the clock of %s is %s its peers'.", n.Name, offBy(n.ClockSkew.Std()))
 		}
 	}
+	s.judgeRebuilds()
+	s.judgeTime(now)
+}
+
+// judgeRebuilds tells how far each node that is being rebuilt has come, and counts the whole archives.
+func (s *committeeStatus) judgeRebuilds() {
 	for _, n := range s.Nodes {
-		if n.Indexing {
-			s.warn("%s is building its index again, and gives no statements or news until it has.", n.Name)
-			if s.Spare > 0 && n.State == api.Ready { // It still votes, so it cannot cost the quorum.
-				s.Spare--
-			}
+		switch {
+		case n.Snapshot != nil:
+			s.warn("%s is fetching the snapshot at block %d, and has %d of %d MB.", n.Name, n.Snapshot.Height, n.Snapshot.Have/1e6, n.Snapshot.Size/1e6)
+		case n.Lacking > 0:
+			s.warn("%s has yet to fetch %d of its %d blocks, and gives no statements or news until it has indexed them.", n.Name, n.Lacking, n.Applied)
+		case n.Indexing:
+			s.warn("%s is building its index again, and gives no statements or news until it has. It is at block %d of %d.", n.Name, n.Indexed, n.Applied)
+		}
+		if n.Indexing && s.Spare > 0 && n.State == api.Ready { // It still votes, so it cannot cost the quorum.
+			s.Spare--
 		}
 	}
-	s.judgeTime(now)
+	s.WholeArchives = len(those(s.Nodes, func(n nodeStatus) bool { return n.IsWhole() && n.State != lying && n.State != earlier }))
+	if s.WholeArchives <= s.Quorum && slices.ContainsFunc(s.Nodes, func(n nodeStatus) bool { return n.Lacking > 0 || n.Snapshot != nil }) {
+		s.warn("only %d archives are whole. Empty no other node until more are.", s.WholeArchives)
+	}
 }
 
 // count sets Voting and Spare, and warns of broken links.

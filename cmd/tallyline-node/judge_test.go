@@ -29,6 +29,16 @@ func TestNodesAreSpareOnlyIfAnyOfThemCouldStop(t *testing.T) {
 			}
 		}, -1, ""},
 		"one builds its index": {func(n []nodeStatus) { n[0].Indexing = true }, 1, "a is building its index"},
+		"one fetches a snapshot": {func(n []nodeStatus) {
+			n[0].State, n[0].Snapshot = api.CatchingUp, &api.Snapshot{Height: 7, Have: 20e6, Size: 90e6}
+		}, 1, "has 20 of 90 MB"},
+		"two fetch their history": {func(n []nodeStatus) {
+			for i := range n {
+				if n[i].Intact = i >= 2; i < 2 {
+					n[i].Indexing, n[i].Lacking = true, 1
+				}
+			}
+		}, 0, "only 5 archives are whole"},
 		"all build their index": {func(n []nodeStatus) {
 			for i := range n {
 				n[i].Indexing = true

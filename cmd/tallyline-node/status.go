@@ -39,9 +39,11 @@ type committeeStatus struct {
 	Quorum int           `json:"quorum"`
 	// Voting counts the nodes that are ready or, if they are fewer than a quorum, all that vote.
 	// Spare is how many may yet stop, whichever they are. It is negative if there is no quorum.
-	Voting int          `json:"voting"`
-	Spare  int          `json:"spare"`
-	Nodes  []nodeStatus `json:"nodes"`
+	Voting int `json:"voting"`
+	Spare  int `json:"spare"`
+	// WholeArchives counts the nodes that say they have every block.
+	WholeArchives int          `json:"whole_archives"`
+	Nodes         []nodeStatus `json:"nodes"`
 	// Warnings are what an operator should look into, even with nodes to spare.
 	Warnings []string `json:"warnings"`
 }
@@ -177,5 +179,5 @@ func (s committeeStatus) Text(w io.Writer) {
 	if s.Spare >= 0 {
 		fmt.Fprintf(w, " %d to spare.", s.Spare)
 	}
-	fmt.Fprintln(w)
+	fmt.Fprintf(w, "\n%d of %d archives are whole.\n", s.WholeArchives, len(s.Nodes))
 }

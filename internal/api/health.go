@@ -52,6 +52,12 @@ type Health struct {
 	Frozen *protocol.Frozen `json:"frozen,omitempty"`
 	// Indexing says that it is building its index again. It may be Ready, but tells nobody of past payments, so it counts as one of the f faults.
 	Indexing bool `json:"indexing,omitzero"`
+	// Indexed is how far that has come.
+	Indexed uint64 `json:"indexed,omitzero"`
+	// Snapshot is there while it fetches one.
+	Snapshot *Snapshot `json:"snapshot,omitempty"`
+	// Lacking counts the blocks that it has skipped with a snapshot, and has yet to fetch.
+	Lacking uint64 `json:"lacking_blocks,omitzero"`
 	// Syncs counts those applied since this node started, through any node.
 	Syncs uint64 `json:"syncs"`
 	// Spends counts all that the ledger has confirmed.
@@ -67,6 +73,16 @@ type Health struct {
 	// WebCertificate is nil if the node speaks no TLS to browsers.
 	WebCertificate *WebCertificate `json:"web_certificate,omitempty"`
 }
+
+// A Snapshot is the ledger's state at a height, of whose bytes the node has some.
+type Snapshot struct {
+	Height uint64 `json:"height"`
+	Have   int64  `json:"have_bytes"`
+	Size   int64  `json:"bytes"`
+}
+
+// IsWhole reports whether the node's archive has every block from the first to the last that it signed for, and is not about to skip any.
+func (h Health) IsWhole() bool { return h.Intact && h.Snapshot == nil }
 
 // A WebCertificate describes the one that a node shows to browsers.
 type WebCertificate struct {

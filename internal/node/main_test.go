@@ -122,6 +122,8 @@ func runNode(dir, quirk string) error {
 		sendNoProbes(&config)
 	case "gets no blocks":
 		config.Parts.Intercept = askForNoBlocks
+	case eager, withoutHistory:
+		takeSnapshots(&config, quirk)
 	case "never reindexes":
 		neverReindex(&config)
 	case "crashes on cue":

@@ -63,6 +63,9 @@ type Parts struct {
 	Opened func(link *peer.Link, topic peer.Topic, inbound bool)
 	// EagerNews says when to give peers news that they are not yet waiting for.
 	EagerNews func() bool
+	// EagerSnapshots has the node offer and take a snapshot however little that saves. It is off since a snapshot costs
+	// a node its index for a while. Tests set it, to meet snapshots with a small ledger (journal/snapshots.md).
+	EagerSnapshots bool
 	// ClaimsAnyRules has the node say, to itself too, that it supports any version of the rules.
 	// It is off since that is a lie. Only tests of upgrades set it; no gain was measured
 	// (journal/bugs/125-one-liar-halts-a-change-of-rules.md).
@@ -159,7 +162,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket *recovery.Ticket)
 	lies := &metrics.Lies{Metrics: counts, Log: log, NameOf: n.members.NameOf}
 	peers := catchup.NewPeers(mesh, lies.Reporter("catch_up"))
 	prober := membership.NewProber(n.members, mesh, func() bool { return n.pipeline.HasVoted() }, parts.Network != nil, parts.ClaimsAnyRules)
-	n.rejoiner = &rejoin.Rejoiner{Home: folder, Replica: n.replica, Members: n.members, Prober: prober, Peers: peers, Log: log, Waiting: n.waiting}
+	n.rejoiner = &rejoin.Rejoiner{Home: folder, Replica: n.replica, Members: n.members, Prober: prober, Peers: peers, Log: log, Waiting: n.waiting, EagerSnapshots: parts.EagerSnapshots}
 	n.pipeline = &pipeline.Pipeline{
 		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Prober: prober, Gate: gate,
 		EngineParts: parts.Engine, Credulous: parts.Credulous, NoIdleGrace: parts.NoIdleGrace, Metrics: counts, Lies: lies, Log: log,
@@ -173,7 +176,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket *recovery.Ticket)
 	if err != nil {
 		return err
 	}
-	n.pipeline.Recovery = n.recovery
+	n.pipeline.Recovery, n.rejoiner.Pledged = n.recovery, n.recovery.HasSigned
 	n.rejoiner.Contradicted = func(outcome protocol.Outcome) bool { _, conflict := n.recovery.Compare(outcome); return conflict }
 	n.queries = &query.Service{
 		Ledger: n.Roster().Ledger, Home: folder, Mesh: mesh, Replica: n.replica, Gate: gate, Cosigners: query.NewCosigners(), Metrics: counts,
@@ -184,7 +187,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket *recovery.Ticket)
 		return err
 	}
 	n.monitor = &health.Monitor{
-		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Pipeline: n.pipeline, Recovery: n.recovery,
+		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Pipeline: n.pipeline, Recovery: n.recovery, Rejoiner: n.rejoiner,
 		Load: &gate.Load, Metrics: counts, Lies: lies, Log: log, Waiting: n.waiting, Started: started, Build: n.config.Build, Web: web,
 	}
 	n.mirrors = &mirror.Watcher{
@@ -193,7 +196,9 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket *recovery.Ticket)
 	n.mirrors.LetIn(mesh)
 	peers.AskMirrors, n.monitor.Mirrors = n.recovery.Frozen, n.mirrors
 	mesh.Serve(membership.TopicClearance, n.pipeline.AnswerClearance)
-	n.members.Connect(mesh, peers, catchup.Serve(mesh, n.replica.Store, n.members.Roster, parts.EagerNews))
+	server := catchup.Serve(mesh, n.replica.Store, n.members.Roster, parts.EagerNews)
+	server.ServeSnapshots(folder.Key, parts.EagerSnapshots)
+	n.members.Connect(mesh, peers, server)
 	return nil
 }
 
@@ -242,6 +247,8 @@ func (n *Node) work(ctx context.Context) error {
 		}
 		return ctx.Err()
 	})
+	group.Go(func() error { return n.rejoiner.FetchHistory(ctx, n.pipeline.HasVoted) })
+	group.Go(func() error { return n.rejoiner.Countersign(ctx) })
 	group.Go(func() error { return n.recovery.WatchForFreeze(ctx) })
 	group.Go(func() error { return n.recovery.Spread(ctx) })
 	group.Go(func() error { return n.monitor.Run(ctx) })

@@ -1,17 +1,23 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"io/fs"
 	"log/slog"
+	"slices"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/internal/store/history"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // Copy brings the store in one folder up to the store in another, which may be in use, and returns
-// the copy's height. Only the archive is copied, and only what is new or damaged: the rest is made from it.
+// the copy's height. Only the archive is copied, and only what is new or damaged. A copy never has a gap, so
+// it stops at any that the source has beyond its end.
 //
 // Once the two are known to be of one history, and before any block is added, it shows ready the
 // epoch of the last block that it will add. That may be nil.
@@ -28,15 +34,13 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, ready func(epoch u
 		return 0, err
 	}
 	defer lock.Close()
-	// If a node has ever run there, these may be of other blocks than the copy gets.
-	if err := errors.Join(dropCheckpointsAbove(checkpointsIn(fsys, to), 0), history.Discard(fsys, fsys.PathJoin(to, indexFolder))); err != nil {
-		return 0, err
-	}
 	target, err := archive.Open(fsys, fsys.PathJoin(to, archiveFolder), archive.DefaultVolumeSize, slog.Default())
 	if err != nil {
 		return 0, err
 	}
-	if err = target.CheckSource(source); err == nil && ready != nil {
+	// These may be of other blocks than the copy gets.
+	err = errors.Join(removeCheckpoints(checkpointsIn(fsys, to), above(target.Height())), history.Discard(fsys, fsys.PathJoin(to, indexFolder)))
+	if err = cmp.Or(err, target.CheckSource(source)); err == nil && ready != nil {
 		err = withLastEpoch(source, ready)
 	}
 	if err == nil {
@@ -44,6 +48,67 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, ready func(epoch u
 	}
 	err = errors.Join(err, target.Close())
 	return target.Height(), err
+}
+
+// CopyCheckpoint follows a Copy that has succeeded. It adds the source's newest checkpoint that is intact, and that the copy has a
+// certificate for, and returns its height, or 0. Given a roster, it does not trust the source, and takes only one that f+1 nodes have signed.
+func CopyCheckpoint(fsys disk.FS, from, to string, roster *protocol.Roster) (uint64, error) {
+	lock, err := lock(fsys, to)
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	copied, err := archive.OpenReader(fsys, fsys.PathJoin(to, archiveFolder))
+	if err != nil {
+		return 0, err
+	}
+	certified, err := copied.LastCertificate()
+	source, target := checkpointsIn(fsys, from), checkpointsIn(fsys, to)
+	if err := errors.Join(err, disk.Prepare(fsys, target.Folder)); err != nil {
+		return 0, err
+	}
+	heights, _ := source.Heights() // A mirror has none.
+	for _, height := range slices.Backward(slices.DeleteFunc(heights, above(certified.Height))) {
+		if !isSound(source, height, roster) {
+			continue
+		}
+		if err := copyFile(source, target, height); errors.Is(err, fs.ErrNotExist) { // A running node has just pruned it.
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		if err := copyFile(signaturesOf(source), signaturesOf(target), height); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return 0, err
+		}
+		kept, err := target.Heights()
+		if kept = newestUpTo(kept, certified.Height); err != nil {
+			return 0, err
+		}
+		return height, removeCheckpoints(target, func(height uint64) bool { return !slices.Contains(kept, height) })
+	}
+	return 0, nil
+}
+
+// isSound reports whether this build can read a checkpoint and, given a roster, whether f+1 nodes have signed it.
+func isSound(checkpoints disk.Series, height uint64, roster *protocol.Roster) bool {
+	return checkpointFormat.Load(checkpoints.FS, checkpoints.Path(height), func(io.Reader) (err error) {
+		if roster != nil {
+			_, err = verifySnapshot(checkpoints, roster, height)
+		}
+		return err
+	}) == nil
+}
+
+func copyFile(from, to disk.Series, height uint64) error {
+	file, err := from.FS.Open(from.Path(height))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return disk.Replace(to.FS, to.Path(height), func(w io.Writer) error {
+		_, err := io.Copy(w, file)
+		return err
+	})
 }
 
 // CheckEnd says if a store that nobody is writing has lost its end, or has a damaged block in its newest file. Copy stops there, as at a torn write.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -198,6 +199,11 @@ func (s *Store) runFromCertificate(ctx context.Context, ledger protocol.Hash, la
 	if height, hash := s.waypoints.upTo(latest); height > start.Height {
 		start.Height, previous = height, hash
 	}
+	for _, gap := range s.Gaps() {
+		if start.Height < gap.Last && gap.Last <= latest {
+			start.Height, previous = gap.Last, gap.Anchor
+		}
+	}
 	for record, err := range s.archive.Blocks(start.Height + 1) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return previous, nil, err
@@ -218,6 +224,43 @@ func (s *Store) runFromCertificate(ctx context.Context, ledger protocol.Hash, la
 		}
 	}
 	return previous, blocks, nil
+}
+
+// HashAt returns the hash of a durable block's outcome, or the ledger's id for height 0.
+func (s *Store) HashAt(ctx context.Context, ledger protocol.Hash, height uint64) (protocol.Hash, error) {
+	if height == 0 {
+		return ledger, nil
+	}
+	_, outcome, err := s.outcomeOf(ctx, ledger, height)
+	return outcome.Hash(ledger), err
+}
+
+// outcomeOf returns a durable block's outcome, and the hash of the one before, however far back the nearest certificate is.
+func (s *Store) outcomeOf(ctx context.Context, ledger protocol.Hash, height uint64) (previous protocol.Hash, outcome protocol.Outcome, err error) {
+	const oneBlock = 4 // the least room for which a run has any
+	previous, run, err := s.RunTo(ctx, ledger, height, oneBlock)
+	if len(run) == 0 {
+		return previous, outcome, cmp.Or(err, fmt.Errorf("block %d is not in the archive", height))
+	}
+	block, err := protocol.DecodeBlock(run[0])
+	if err != nil {
+		return previous, outcome, err
+	}
+	return previous, block.Outcome(ledger, previous), nil
+}
+
+// CertificatesOf returns the encoded certificates that are kept for a stretch of blocks, lowest first.
+func (s *Store) CertificatesOf(first, last uint64) (encoded [][]byte, err error) {
+	for err == nil && first <= min(last, s.Height()) {
+		var kept []archive.Record
+		kept, first, err = s.archive.Certificates(first)
+		for _, record := range kept {
+			if record.Height <= last {
+				encoded = append(encoded, record.Data)
+			}
+		}
+	}
+	return encoded, err
 }
 
 // waypoints are the hashes of the outcomes at the ends of volumes, by height, as far as runs have worked them out. Without them,

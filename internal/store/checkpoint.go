@@ -28,6 +28,9 @@ func (s *Store) SaveCheckpoint(height uint64, write func(io.Writer) error) error
 	if err := s.History.Flush(); err != nil {
 		return s.check(err)
 	}
+	if err := s.checkpoints.FS.RemoveAll(signaturesOf(s.checkpoints).Path(height)); err != nil { // They may be of another format's.
+		return s.check(err)
+	}
 	if err := checkpointFormat.Save(s.checkpoints.FS, s.checkpoints.Path(height), write); err != nil {
 		return s.check(err)
 	}
@@ -35,25 +38,44 @@ func (s *Store) SaveCheckpoint(height uint64, write func(io.Writer) error) error
 }
 
 // pruneCheckpoints also removes any above the one just saved: they are left from before the index was cut back.
+// It keeps those that peers are fetching.
 func (s *Store) pruneCheckpoints(saved uint64) error {
 	heights, err := s.checkpoints.Heights()
-	newest := slices.Index(heights, saved)
-	for i, height := range heights {
-		if i > newest || i <= newest-keptCheckpoints {
-			err = errors.Join(err, s.checkpoints.FS.Remove(s.checkpoints.Path(height)))
+	if err != nil {
+		return err
+	}
+	kept := newestUpTo(heights, saved)
+	needless := func(height uint64) bool { return !slices.Contains(kept, height) && !s.shelf.isLent(height) }
+	for height := range s.shelf.manifests.Range {
+		if needless(height.(uint64)) {
+			s.shelf.manifests.Delete(height)
 		}
 	}
-	return err
+	overtaken := func(height uint64) bool { return height <= saved }
+	return errors.Join(removeCheckpoints(s.checkpoints, needless), removeIf(incomingOf(s.checkpoints), overtaken))
 }
 
-func dropCheckpointsAbove(checkpoints disk.Series, top uint64) error {
-	heights, err := checkpoints.Heights()
-	if errors.Is(err, fs.ErrNotExist) { // A backup has none.
+// newestUpTo returns the heights of the checkpoints that are worth keeping.
+func newestUpTo(heights []uint64, top uint64) []uint64 {
+	heights = slices.DeleteFunc(heights, above(top))
+	return heights[max(len(heights)-keptCheckpoints, 0):]
+}
+
+func above(top uint64) func(uint64) bool { return func(height uint64) bool { return height > top } }
+
+func removeCheckpoints(checkpoints disk.Series, needless func(height uint64) bool) error {
+	return errors.Join(removeIf(signaturesOf(checkpoints), needless), removeIf(checkpoints, needless))
+}
+
+// removeIf durably removes some files of a series.
+func removeIf(files disk.Series, needless func(height uint64) bool) error {
+	heights, err := files.Heights()
+	if errors.Is(err, fs.ErrNotExist) { // A mirror has no such folder.
 		return nil
 	}
 	for _, height := range heights {
-		if height > top {
-			err = errors.Join(err, checkpoints.FS.Remove(checkpoints.Path(height)), disk.SyncFolder(checkpoints.FS, checkpoints.Folder))
+		if needless(height) {
+			err = errors.Join(err, files.FS.Remove(files.Path(height)), disk.SyncFolder(files.FS, files.Folder))
 		}
 	}
 	return err
@@ -61,18 +83,20 @@ func dropCheckpointsAbove(checkpoints disk.Series, top uint64) error {
 
 // LoadCheckpoint shows read the newest checkpoint that is usable and intact, and returns its
 // height. If there is none, it returns 0 without calling read. Call it before the first Append.
-func (s *Store) LoadCheckpoint(read func(io.Reader) error) (uint64, error) {
-	height, err := s.loadCheckpointUpTo(s.History.Height(), read)
+func (s *Store) LoadCheckpoint(read func(io.Reader) error) (height uint64, err error) {
+	if s.Lacking() == 0 { // The index ends below any gap, and no replay gets across one.
+		height, err = s.loadNewest(s.checkpoints, s.History.Height(), read)
+	}
 	// An archive that was cut back may have lost a checkpoint's certificate. The node must replay those blocks, to vote for them again.
 	if latest := s.LatestCertificate(); height == 0 && err == nil && latest != nil {
-		height, err = s.loadCheckpointUpTo(latest.Outcome.Height, read)
+		height, err = s.loadNewest(s.checkpoints, latest.Outcome.Height, read)
 	}
 	s.feed.behind.Store(height > s.History.Height())
 	return height, err
 }
 
-func (s *Store) loadCheckpointUpTo(limit uint64, read func(io.Reader) error) (uint64, error) {
-	heights, err := s.checkpoints.Heights()
+func (s *Store) loadNewest(states disk.Series, limit uint64, read func(io.Reader) error) (uint64, error) {
+	heights, err := states.Heights()
 	if err != nil {
 		return 0, err
 	}
@@ -80,13 +104,13 @@ func (s *Store) loadCheckpointUpTo(limit uint64, read func(io.Reader) error) (ui
 		if height > min(s.Height(), limit) {
 			continue
 		}
-		path := s.checkpoints.Path(height)
-		err := checkpointFormat.Load(s.checkpoints.FS, path, read)
+		path := states.Path(height)
+		err := checkpointFormat.Load(states.FS, path, read)
 		if !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, ledger.ErrGarbled) {
 			return height, err
 		}
 		s.log.Warn("removing a checkpoint that cannot be used", "file", path, "reason", err)
-		if err := s.checkpoints.FS.Remove(path); err != nil {
+		if err := states.FS.Remove(path); err != nil {
 			return 0, err
 		}
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 
@@ -41,14 +40,7 @@ func OpenMirror(folder string, o Options) (*Mirror, error) {
 
 // Add durably appends blocks, with the verified certificate of the last. That is nil if a later one vouches for them.
 func (m *Mirror) Add(blocks []*protocol.Block, certificate *protocol.Certificate) error {
-	for _, block := range blocks {
-		record := archive.Record{Height: block.Height, Data: block.Encode()}
-		if err := m.archive.Append(record); err != nil {
-			return err
-		}
-		m.keeper.appended(len(record.Data))
-	}
-	if _, err := m.archive.Sync(); err != nil || certificate == nil {
+	if err := m.addBlocks(blocks); err != nil || certificate == nil {
 		return err
 	}
 	return m.Prove(certificate, false)
@@ -74,20 +66,6 @@ func (m *Mirror) Prove(certificate *protocol.Certificate, mustKeep bool) error {
 		m.passing = 0
 	}
 	return nil
-}
-
-// HashAt returns the hash of a durable block's outcome, or the ledger's id for height 0.
-func (m *Mirror) HashAt(ctx context.Context, ledger protocol.Hash, height uint64) (protocol.Hash, error) {
-	const oneBlock = 4 // the least room for which a run has any
-	hash, run, err := m.RunTo(ctx, ledger, height, oneBlock)
-	if err != nil || height == 0 {
-		return ledger, err
-	}
-	block, err := protocol.DecodeBlock(run[0])
-	if err != nil {
-		return hash, err
-	}
-	return block.OutcomeHash(ledger, hash), nil
 }
 
 // Close lets go of the folder.

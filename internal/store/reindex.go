@@ -1,8 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,14 +13,17 @@ import (
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 const (
 	// maxTail is how near Reindex must come to a ledger that does not wait for it.
 	maxTail = 64
-	// reindexPause is how long Reindex waits for peers to bring a block or a handover that it needs.
-	reindexPause = time.Second
+	// peersPause is how long a replay waits for peers to bring a block or a handover that it needs.
+	peersPause = time.Second
+	// markEvery is how much of Reindex's work a crash can cost.
+	markEvery = 2 * time.Minute
 )
 
 // ErrReindexing refuses what needs the index, while Reindex has work to do.
@@ -50,37 +56,86 @@ func (s *Store) index(block *protocol.Block, postings []protocol.Posting) error 
 }
 
 // Reindex brings the index up to the ledger, if Load has left it behind. Blocks may be appended meanwhile.
-// Only a ledger can make postings, so it replays the archive from the first block on a second one.
+// Only a ledger can make postings, so it replays the archive on a second one, once that has no gap. It saves that ledger
+// from time to time, and when ctx ends, to go on from there.
 func (s *Store) Reindex(ctx context.Context, from Source) error {
 	if !s.Reindexing() {
 		return nil
 	}
 	s.log.Warn("indexing the archive; reads that need the index are refused meanwhile", "index", s.History.Height(), "archive", s.Height())
-	l, start := ledger.New(from.Charter), time.Now()
+	for s.Lacking() > 0 {
+		if err := throttle.Sleep(ctx, peersPause); err != nil {
+			return err
+		}
+	}
+	l, start, marked := ledger.New(from.Charter), time.Now(), time.Now()
+	resumed, err := s.loadNewest(indexedOf(s.checkpoints), s.History.Height(), restoreInto(&l, from.Charter))
+	if err != nil {
+		return err
+	}
 	for s.Reindexing() {
 		if _, err := s.Sync(); err != nil { // Only durable blocks can be read.
 			return err
 		}
 		err := Replay(ctx, l, from.Verifiers, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
-			return s.check(s.History.Add(&applied.Block, applied.Postings))
+			err := s.History.Add(&applied.Block, applied.Postings)
+			if err == nil && time.Since(marked) > markEvery {
+				err, marked = s.markIndexed(l), time.Now()
+			}
+			return s.check(err)
 		})
 		if err == nil {
 			err = s.check(s.meetAppend(l.Height()))
+		} else if errors.Is(err, archive.ErrLacking) {
+			err = throttle.Sleep(ctx, peersPause)
 		} else if errors.Is(err, disk.ErrDamaged) || protocol.CodeOf(err) == protocol.UnknownCommittee {
 			if err = s.Mend(ctx, err, from.Fetch); err != nil {
 				s.log.Warn("cannot index the archive any further yet", "height", l.Height(), "error", err)
-				err = throttle.Sleep(ctx, reindexPause)
+				err = throttle.Sleep(ctx, peersPause)
 			}
 		}
-		if err != nil {
+		if errors.Is(err, context.Canceled) && l.Height() > resumed && s.Err() == nil {
+			return cmp.Or(s.check(s.markIndexed(l)), err)
+		} else if err != nil {
 			return err
 		}
 	}
 	if err := s.check(s.History.Flush()); err != nil {
 		return err
 	}
-	s.log.Info("indexed the archive", "height", s.History.Height(), "took", time.Since(start))
-	return nil
+	s.log.Info("indexed the archive", "height", s.History.Height(), "from", resumed, "took", time.Since(start))
+	return s.check(removeIf(indexedOf(s.checkpoints), above(0)))
+}
+
+// indexedOf is where Reindex keeps its ledger. It is no checkpoint, since those are at the same heights on every node.
+func indexedOf(checkpoints disk.Series) disk.Series {
+	checkpoints.Suffix = ".indexed"
+	return checkpoints
+}
+
+// markIndexed makes the index durable as far as a ledger has come, and saves that ledger.
+func (s *Store) markIndexed(l *ledger.Ledger) error {
+	marks := indexedOf(s.checkpoints)
+	if err := s.History.Flush(); err != nil {
+		return err
+	}
+	if err := checkpointFormat.Save(marks.FS, marks.Path(l.Height()), func(w io.Writer) error {
+		_, err := l.Snapshot().WriteTo(w)
+		return err
+	}); err != nil {
+		return err
+	}
+	return removeIf(marks, func(height uint64) bool { return height != l.Height() })
+}
+
+// keepForIndex gives Reindex the newest checkpoint that the index has reached, before a later snapshot takes its place.
+func (s *Store) keepForIndex(snapshot uint64) error {
+	heights, err := s.checkpoints.Heights()
+	if heights = newestUpTo(heights, s.History.Height()); len(heights) == 0 || snapshot <= s.History.Height() {
+		return err
+	}
+	height := slices.Max(heights)
+	return s.checkpoints.FS.Rename(s.checkpoints.Path(height), indexedOf(s.checkpoints).Path(height))
 }
 
 // meetAppend gives the index back to Append, if the tail has every block after a height that has been added.

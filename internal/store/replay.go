@@ -13,6 +13,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -22,23 +24,25 @@ type Source struct {
 	Verifiers protocol.Verifiers
 	// Fetch mends the archive, should a block that must be replayed be damaged.
 	Fetch Fetch
+	// Restored, if set, is told the height from which the replay begins.
+	Restored func(height uint64)
 	// Replayed, if set, is shown the ledger just after each block that is replayed.
 	Replayed func(*ledger.Ledger, *ledger.Applied)
 }
 
 // Load returns the ledger as of the archive's last block, and brings the index up to it, unless
-// that is left to Reindex. Call it before the first Append, and Reindex after it.
+// that is left to Reindex. Call it before the first Append, and Reindex after it. If no checkpoint lies above a gap,
+// it waits for the gap to be filled.
 func (s *Store) Load(ctx context.Context, from Source) (*ledger.Ledger, error) {
 	l := ledger.New(from.Charter)
-	restored, err := s.LoadCheckpoint(func(state io.Reader) error {
-		saved, err := ledger.Restore(from.Charter, state)
-		l = cmp.Or(saved, l)
-		return err
-	})
+	restored, err := s.LoadCheckpoint(restoreInto(&l, from.Charter))
 	if err != nil {
 		return nil, err
 	}
 	s.log.Info("replaying the archive", "checkpoint", restored, "height", s.Height())
+	if from.Restored != nil {
+		from.Restored(restored)
+	}
 	for l.Height() < s.Height() {
 		err := Replay(ctx, l, from.Verifiers, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
 			if from.Replayed != nil {
@@ -48,12 +52,23 @@ func (s *Store) Load(ctx context.Context, from Source) (*ledger.Ledger, error) {
 		})
 		if errors.Is(err, disk.ErrDamaged) {
 			err = s.Mend(ctx, err, from.Fetch)
+		} else if errors.Is(err, archive.ErrLacking) {
+			err = throttle.Sleep(ctx, peersPause)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	return l, nil
+}
+
+// restoreInto returns a reader of checkpoints, which replaces a ledger only if it succeeds.
+func restoreInto(l **ledger.Ledger, charter *protocol.Charter) func(io.Reader) error {
+	return func(state io.Reader) error {
+		saved, err := ledger.Restore(charter, state)
+		*l = cmp.Or(saved, *l)
+		return err
+	}
 }
 
 // Replay applies blocks to a ledger, and shows each result to visit. Signatures are checked ahead

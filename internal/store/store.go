@@ -5,6 +5,8 @@
 // both the ledger and the index, whatever a crash has destroyed. If the index reaches none, Load goes on without it, and
 // Reindex builds it behind. With no checkpoint at all, the replay starts at the first block. Whatever lies above the
 // archive's end is dropped at Open.
+//
+// A store can also go on from a snapshot of its peers', and get the blocks before that later: see incoming.go.
 package store
 
 import (
@@ -56,6 +58,7 @@ type Store struct {
 	keeper      keeper
 	waypoints   waypoints
 	feed        feed
+	shelf       shelf
 	damageMet   atomic.Uint64
 	lock        io.Closer
 	log         *slog.Logger
@@ -89,6 +92,9 @@ func Open(folder string, o Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.archive.Close(), s.lock.Close())
 	}
+	if err := removeIf(indexedOf(s.checkpoints), above(s.History.Height())); err != nil {
+		return nil, errors.Join(err, s.History.Close(), s.archive.Close(), s.lock.Close())
+	}
 	s.alive, s.stop = context.WithCancelCause(context.Background())
 	s.background.Go(s.work)
 	return s, nil
@@ -97,7 +103,7 @@ func Open(folder string, o Options) (*Store, error) {
 // openDerived opens the index, and drops whatever was made from blocks that the archive no longer has.
 // It comes before any block is appended, since a recovery may put other blocks at those heights.
 func (s *Store) openDerived(fsys disk.FS, index string, generation int) (err error) {
-	if err := dropCheckpointsAbove(s.checkpoints, s.Height()); err != nil {
+	if err := removeCheckpoints(s.checkpoints, above(s.Height())); err != nil {
 		return err
 	}
 	if s.History, err = history.Open(fsys, index, s.archive, generation, s.log); err != nil || s.History.Height() <= s.Height() {
@@ -164,13 +170,30 @@ func (s *Store) Err() error { return context.Cause(s.alive) }
 // so the block must be one that the committee decided. A height that the store has is ignored.
 func (s *Store) Append(block *protocol.Block, postings []protocol.Posting) error {
 	if block.Height > s.archive.Height() {
-		record := archive.Record{Height: block.Height, Data: block.Encode()}
+		record := recordOf(block)
 		if err := s.archive.Append(record); err != nil {
 			return s.check(err)
 		}
 		s.keeper.appended(len(record.Data))
 	}
 	return s.check(s.index(block, postings))
+}
+
+func recordOf(block *protocol.Block) archive.Record {
+	return archive.Record{Height: block.Height, Data: block.Encode()}
+}
+
+// addBlocks durably appends blocks to the archive alone.
+func (s *Store) addBlocks(blocks []*protocol.Block) error {
+	for _, block := range blocks {
+		record := recordOf(block)
+		if err := s.archive.Append(record); err != nil {
+			return err
+		}
+		s.keeper.appended(len(record.Data))
+	}
+	_, err := s.archive.Sync()
+	return err
 }
 
 // Sync makes every block appended so far durable at once, and returns the durable height.

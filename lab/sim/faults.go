@@ -216,7 +216,7 @@ func (m *machine) forget(r *rand.Rand, lose func()) {
 	lose()
 	inFlight := m.judge.highest + 3
 	go func() {
-		for h := m.health(); !(h.Voting && h.Intact && h.Certified > inFlight) && pause(m.ctx, 200*time.Millisecond); {
+		for h := m.health(); !(h.Voting && h.IsWhole() && h.Certified > inFlight) && pause(m.ctx, 200*time.Millisecond); {
 			h = m.health()
 		}
 		m.forgot = false

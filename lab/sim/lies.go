@@ -37,6 +37,9 @@ type gang struct {
 	watches map[peer.Topic]*watch
 	baits   []*bait
 
+	falseState     []byte                          // see snapshots.go
+	falseManifests map[protocol.Hash]protocol.Hash // by the true ones
+
 	certified   uint64 // by any honest node
 	certifiedAt time.Time
 }
@@ -78,7 +81,7 @@ const (
 )
 
 func (w *world) drawGang(r *rand.Rand) *gang {
-	g := &gang{world: w, random: r, first: map[conversation][]byte{}, watches: map[peer.Topic]*watch{}}
+	g := &gang{world: w, random: r, first: map[conversation][]byte{}, watches: map[peer.Topic]*watch{}, falseManifests: map[protocol.Hash]protocol.Hash{}}
 	f := w.founding.Committee().F()
 	liars := shuffled(r, w.machines)[:oneOf(r, 0, f-1, f, f, f)]
 	g.size = len(liars)
@@ -176,6 +179,8 @@ func (g *gang) distort(from *machine, to peer.ID, topic peer.Topic, message []by
 		return nil, 0
 	case g.silent:
 		return nil, 0
+	case isAboutSnapshots(topic) && (g.relented || g.isLying() && g.subtle):
+		return g.poison(from, topic, message), 0
 	case !g.isLying():
 		return message, 0
 	case g.hoards && topic == bundleTopic && len(message) > hoardSize:

@@ -35,7 +35,7 @@ type machine struct {
 
 	liar bool
 	busy bool // it is off, or has some other fault
-	// forgot is set from when it loses its disk until it votes again. It counts as one of the f meanwhile.
+	// forgot is set from when it loses its disk until it votes again with a whole archive. It counts as one of the f meanwhile.
 	forgot bool
 	// undeclared is set if its operator has not told it of that.
 	undeclared bool
@@ -79,7 +79,7 @@ func (m *machine) start() {
 	ctx, stop := context.WithCancel(context.Background())
 	p := &process{stack: &stack{network: m.network, host: m.host}, stop: stop, exited: make(chan struct{})}
 	parts := node.Parts{
-		Network: p.stack,
+		Network: p.stack, EagerSnapshots: m.takesSnapshots(),
 		Service: func(n *node.Node) api.Service { p.service = n; return n },
 		Intercept: func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 			if p.stack.down {

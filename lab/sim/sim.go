@@ -7,6 +7,7 @@
 //	plots.go    coincidences that chance would seldom bring about
 //	orders.go   handovers
 //	disaster.go disasters, and their recoveries
+//	snapshots.go lies about snapshots, and a kill at each step of one
 //	judge.go    what must hold, with bounds.go
 //	machine.go  a node's processes; network.go and disk.go are what they run on
 //	clients.go  the devices and the steward
@@ -87,7 +88,7 @@ func Run(seed uint64, dir string, out io.Writer) (done map[string]int, err error
 	disk.OS, w.log = w.drives, w.logger("")
 	w.found()
 	go w.watchBounds()
-	for _, step := range []func(){w.enrol, w.suffer, w.requireProgress, w.starveANode, w.spinRounds, w.rebuildANode, w.audit} {
+	for _, step := range []func(){w.enrol, w.suffer, w.requireProgress, w.starveANode, w.spinRounds, w.rebuildANode, w.interruptASnapshot, w.audit} {
 		if step(); w.ctx.Err() != nil {
 			w.showHealth()
 			break
@@ -168,6 +169,9 @@ func (w *world) requireProgress() {
 // rebuildANode gives an honest node a new disk. The liars vote again, since the node now counts as
 // a fault, but they do not help it to fetch the archive.
 func (w *world) rebuildANode() {
+	if w.takesSnapshots() { // A node counts as a fault until its archive is whole.
+		w.awaitWholeArchives()
+	}
 	w.gang.relent()
 	w.within("confirm an order", w.orderSomething)
 	m := pick(w.random, w.honestMembers())

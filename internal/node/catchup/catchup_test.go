@@ -64,6 +64,8 @@ func FuzzAPeersReplyCannotCrashANode(f *testing.F) {
 			_, _, _ = checkSpan(coop.Roster, coop.Ledger, parts)
 			_ = (&News{Roster: coop.Roster}).learn(parts)
 			_, _, _ = checkRun(coop.Ledger, Point{}, parts)
+			_ = (&poll{roster: coop.Roster}).hear(peer.ID{}, parts)
+			_, _, _ = checkHistory(coop.Roster, 1, Point{}, parts)
 		}
 	})
 }

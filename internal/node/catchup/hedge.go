@@ -51,6 +51,9 @@ func unlessShort(blocks, bytes int, all bool) error {
 type request[T any] struct {
 	topic peer.Topic
 	args  []uint64
+	// sources and goodRate, if set, take the place of the usual peers and of leastRate.
+	sources  []peer.ID
+	goodRate int64
 	// check verifies a reply, and says how many useful bytes it held.
 	check func(parts [][]byte) (value T, bytes int, err error)
 }
@@ -75,7 +78,10 @@ type race[T any] struct {
 func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee, r request[T]) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	unasked := p.speed.fastestFirst(p.sources())
+	if r.sources == nil {
+		r.sources = p.sources()
+	}
+	unasked := p.speed.fastestFirst(r.sources)
 	attempts, arrived := make(chan attempt[T], len(unasked)), new(atomic.Int64)
 	race := race[T]{committee: committee, best: attempt[T]{err: ErrNoneHas}}
 	for len(race.waiting)+len(unasked) > 0 {
@@ -86,7 +92,7 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 		} else if race.mayGiveUp() {
 			wait = min(patience<<min(p.givenUp.Load(), 7), fetchTimeout)
 		}
-		a, ok := await(attempts, wait, arrived)
+		a, ok := await(attempts, wait, arrived, cmp.Or(r.goodRate, leastRate))
 		if !ok && last {
 			p.givenUp.Add(1)
 			break
@@ -103,10 +109,10 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 	return race.best.value, race.best.err
 }
 
-// await waits for an attempt to end. Bytes that arrive meanwhile extend the wait, by a second for each leastRate,
+// await waits for an attempt to end. Bytes that arrive meanwhile extend the wait, by a second for each goodRate,
 // or for each slowestRate if it is the longest wait.
-func await[T any](attempts <-chan attempt[T], wait time.Duration, arrived *atomic.Int64) (attempt[T], bool) {
-	rate := time.Duration(leastRate)
+func await[T any](attempts <-chan attempt[T], wait time.Duration, arrived *atomic.Int64, goodRate int64) (attempt[T], bool) {
+	rate := time.Duration(goodRate)
 	if wait == fetchTimeout {
 		rate = slowestRate
 	}

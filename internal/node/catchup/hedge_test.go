@@ -211,7 +211,7 @@ func TestAReplyIsNotHedgedWhileItFlows(t *testing.T) {
 				attempts <- attempt[int]{}
 				close(ended)
 			}()
-			_, waited := await(attempts, hedgeAfter, arrived)
+			_, waited := await(attempts, hedgeAfter, arrived, leastRate)
 			require.Equal(t, want, waited, "at %d bytes a second", perSecond)
 			<-ended
 		}

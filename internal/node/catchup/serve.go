@@ -1,9 +1,10 @@
 // Package catchup lets a node learn from its peers, of whom f may be Byzantine, how far
-// the committee has got, and fetch the blocks that it lacks.
+// the committee has got, and fetch the blocks that it lacks, or a snapshot in their place.
 //
 // No peer is believed. Handovers and certificates carry 2f+1 signatures, and a
 // run of blocks counts only if it chains from the node's own last outcome to a
-// certificate, which is checked before any of it is applied.
+// certificate, which is checked before any of it is applied. A piece of a
+// snapshot counts only if it matches a manifest that f+1 nodes have signed.
 package catchup
 
 import (
@@ -39,6 +40,15 @@ const (
 	TopicBlock peer.Topic = "block"
 	// TopicDigest takes a height. The reply is the hash of each block's encoding, for the longest reply to TopicBlock.
 	TopicDigest peer.Topic = "digest"
+	// TopicOffer takes a height. The reply is the manifests that the peer thinks worth a node's while from there, each with its vote.
+	TopicOffer peer.Topic = "offer"
+	// TopicManifest takes a height. The reply is the manifest of the peer's checkpoint there, with its vote, if it has one.
+	TopicManifest peer.Topic = "manifest"
+	// TopicPiece takes a checkpoint's height and a piece's index. The reply is the manifest's hash, then the piece.
+	TopicPiece peer.Topic = "piece"
+	// TopicHistory takes a height, and the bytes a second at which to reply. The reply is as for TopicRun, but its first part
+	// is a list: the hash, then certificates of some of the blocks.
+	TopicHistory peer.Topic = "history"
 )
 
 // spanBytes leaves room for the largest block after a certificate's worth of others.
@@ -50,6 +60,7 @@ const mendBlocks, mendBytes = 1024, 1 << 20
 // A Server answers peers from a store. A node does this in every state, or nodes
 // that all start at once would wait for each other for ever.
 type Server struct {
+	mesh    *peer.Mesh
 	store   *store.Store
 	roster  func() *protocol.Roster
 	eager   func() bool
@@ -60,12 +71,8 @@ type Server struct {
 // Serve starts answering peers. While eager returns true, news is sent before it is due; only the liars in tests pass
 // one.
 func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster, eager func() bool) *Server {
-	s := &Server{store: archive, roster: roster, eager: eager}
+	s := &Server{mesh: mesh, store: archive, roster: roster, eager: eager}
 	s.changed.Store(new(make(chan struct{})))
-	// A node that has left is still a peer, so that it hears of handovers and can be asked for blocks. It is given none.
-	readers := func(id peer.ID) bool {
-		return roster().Committee().Index(protocol.PublicKey(id)) >= 0 || mesh.Invited(id) || slices.Contains(mesh.Mirrors(), id)
-	}
 	s.serve(mesh, TopicNews, 2, s.news)
 	s.serve(mesh, TopicLatest, 1, func(ctx context.Context, args []uint64) ([][]byte, error) { return s.news(ctx, append(args, 0)) })
 	s.serve(mesh, TopicHandovers, 1, func(_ context.Context, args []uint64) (reply [][]byte, _ error) {
@@ -74,16 +81,23 @@ func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster
 		}
 		return reply, nil
 	})
-	s.serveTo(mesh, readers, TopicSpan, 1, s.span)
-	s.serveTo(mesh, readers, TopicRun, 1, func(ctx context.Context, args []uint64) ([][]byte, error) {
+	s.serveTo(mesh, s.isReader, TopicSpan, 1, s.span)
+	s.serveTo(mesh, s.isReader, TopicRun, 1, func(ctx context.Context, args []uint64) ([][]byte, error) {
 		previous, blocks, err := archive.RunTo(ctx, roster().Ledger, args[0], spanBytes)
 		return append([][]byte{previous[:]}, blocks...), err
 	})
-	s.serveTo(mesh, readers, TopicBlock, 2, func(ctx context.Context, args []uint64) ([][]byte, error) {
+	s.serveTo(mesh, s.isReader, TopicBlock, 2, func(ctx context.Context, args []uint64) ([][]byte, error) {
 		return s.blocks(ctx, args[0], args[1])
 	})
-	s.serveTo(mesh, readers, TopicDigest, 1, s.digests)
+	s.serveTo(mesh, s.isReader, TopicDigest, 1, s.digests)
+	s.serveTo(mesh, s.isReader, TopicHistory, 2, s.history)
 	return s
+}
+
+// isReader reports whether a peer may be given blocks or state. A node that has left is still a peer, so that it hears
+// of handovers and can be asked for blocks. It is given none.
+func (s *Server) isReader(id peer.ID) bool {
+	return s.roster().Committee().Index(protocol.PublicKey(id)) >= 0 || s.mesh.Invited(id) || slices.Contains(s.mesh.Mirrors(), id)
 }
 
 // blocks reads from a height on, and stops short at damage or at the archive's end.
@@ -175,11 +189,16 @@ func (s *Server) serveTo(mesh *peer.Mesh, welcome func(peer.ID) bool, topic peer
 		}
 		t, _ := s.turns.LoadOrStore(q, make(turn, 1))
 		return t.(turn).take(ctx, cost, func() ([]byte, error) {
-			reply, err := answer(ctx, args)
+			reply, err := answer(context.WithValue(ctx, callerKey{}, from), args)
 			return Pack(reply), err
 		})
 	})
 }
+
+type callerKey struct{}
+
+// callerOf returns the peer whose call is being answered.
+func callerOf(ctx context.Context) peer.ID { return ctx.Value(callerKey{}).(peer.ID) }
 
 // A few bytes ask for megabytes from the disk, so one peer gets this much a second on one topic.
 const (

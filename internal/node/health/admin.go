@@ -80,6 +80,7 @@ func (m *Monitor) addGauges() {
 	gauge("certified_height", "The highest certificate held.", func() float64 { return float64(m.Health().Certified) })
 	gauge("saved_height", "The last block that is durable in the archive.", func() float64 { return float64(m.Replica.Store.Height()) })
 	gauge("indexed_height", "The last block in the history index.", func() float64 { return float64(m.Replica.Store.History.Height()) })
+	gauge("lacking_blocks", "Blocks that a snapshot has skipped, and that have yet to be fetched.", func() float64 { return float64(m.Replica.Store.Lacking()) })
 	gauge("disk_size_bytes", "The size of the data folder's disk.", func() float64 { size, _ := disk.Space(m.Home.DataDir()); return size })
 	gauge("disk_free_bytes", "The room left on that disk.", func() float64 { _, free := disk.Space(m.Home.DataDir()); return free })
 	gauge("backlog", "Commands admitted here and not yet confirmed.", func() float64 { return float64(m.Health().Waiting) })

@@ -21,6 +21,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/pipeline"
 	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/internal/node/rejoin"
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/node/webcert"
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -45,6 +46,7 @@ type Monitor struct {
 	Members  *membership.Membership
 	Pipeline *pipeline.Pipeline
 	Recovery *recovery.Recovery
+	Rejoiner *rejoin.Rejoiner
 	Mirrors  *mirror.Watcher
 	Load     *throttle.Load
 	Metrics  *metrics.Metrics
@@ -73,6 +75,10 @@ func (m *Monitor) Health() api.Health {
 		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules, WebCertificate: m.Web.Health(),
 		Applied: applied, Certified: m.Replica.Certified(),
 		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(), Indexing: m.Replica.Store.Reindexing(),
+		Snapshot: (*api.Snapshot)(m.Rejoiner.Transfer()), Lacking: m.Replica.Store.Lacking(),
+	}
+	if health.Indexing {
+		health.Indexed = m.Replica.Store.History.Height()
 	}
 	m.Replica.Look(func(l *ledger.Ledger) { health.Spends = l.SpendCount() })
 	if m.Members.Retired() {

@@ -60,6 +60,9 @@ func NewProber(members *Membership, mesh *peer.Mesh, hasVoted func() bool, peers
 // SetCaughtUp records whether the node's last attempt to catch up succeeded.
 func (p *Prober) SetCaughtUp(caughtUp bool) { p.hasCaughtUp.Store(caughtUp) }
 
+// HasCaughtUp returns that.
+func (p *Prober) HasCaughtUp() bool { return p.hasCaughtUp.Load() }
+
 // withTimeout is context.WithTimeout, but longer in proportion if the round trip to a quorum is over usualTrip.
 // It judges that only when the time is up, since the calls that it limits have measured the network afresh by then.
 func withTimeout(ctx context.Context, timeout time.Duration, trip func() time.Duration) (context.Context, context.CancelFunc) {
@@ -112,6 +115,7 @@ const (
 	lacksRules
 	deniedSecret // by the order itself. A node that says so is not believed, or it could block any change.
 	sitsOut      // it is otherwise fit, but has a seat and does not vote yet
+	lacksHistory // it has caught up from a snapshot, and its archive is not whole yet
 )
 
 // suits reports whether a node is ready for the next committee. One that sits out may do so there too. The present
@@ -120,11 +124,16 @@ func (f fitness) suits(present, next *protocol.Committee) bool {
 	return f == fit || f == sitsOut && next.F() >= present.F()
 }
 
+// passes reports whether the node becomes fit by itself.
+func (f fitness) passes() bool { return f == behind || f == sitsOut || f == lacksHistory }
+
 // explain uses the same words on every node, so that a client can tell an honest refusal from a liar's.
 func (f fitness) explain(node protocol.Node) string {
 	switch f {
 	case behind:
 		return fmt.Sprintf("%q is still fetching the archive (if its log shows no progress, it cannot reach the present nodes)", node.Name)
+	case lacksHistory:
+		return fmt.Sprintf("%q is still fetching its history, and too few of the others have a whole archive", node.Name)
 	case sitsOut:
 		return fmt.Sprintf("%q is not voting yet, and a smaller committee needs all its nodes", node.Name)
 	case lacksSecret, deniedSecret:
@@ -145,6 +154,7 @@ func (f fitness) explain(node protocol.Node) string {
 // that is new or has moved must be fit. Of the nodes that stay as they are, f may be missing; otherwise
 // a Byzantine node could block its own removal by staying silent. If the committee shrinks, it
 // tolerates fewer faults, so every node must be fit. So too for new rules, which stop each node that lacks them.
+// A node that lacks history counts as one of those f, even if it is new, so 2f+1 archives are whole.
 // And every node, even one that is missing, must have been given all the secrets.
 func (p *Prober) probeAll(ctx context.Context, roster *protocol.Roster, next *protocol.Committee) error {
 	present, height := roster.Committee(), p.replica.Certified()
@@ -208,7 +218,7 @@ func judge(present, next *protocol.Committee, found []fitness) error {
 	for i, node := range next.Nodes {
 		if found[i].suits(present, next) {
 			continue
-		} else if stays(present, node) && found[i] != deniedSecret {
+		} else if stays(present, node) && found[i] != deniedSecret || found[i] == lacksHistory {
 			spared = append(spared, i)
 		} else {
 			needed = append(needed, i)
@@ -222,7 +232,7 @@ func judge(present, next *protocol.Committee, found []fitness) error {
 	}
 	code, reasons := protocol.NodeCatchingUp, []string{}
 	for _, i := range needed {
-		if reasons = append(reasons, found[i].explain(next.Nodes[i])); found[i] != behind && found[i] != sitsOut {
+		if reasons = append(reasons, found[i].explain(next.Nodes[i])); !found[i].passes() {
 			code = protocol.NodeNotReady
 		}
 	}
@@ -242,7 +252,7 @@ func (p *Prober) CheckRunning(ctx context.Context, next *protocol.Committee) err
 	probes.Wait()
 	reasons, lacksNew := []string{}, false
 	for i, node := range next.Nodes {
-		if found[i] != fit && found[i] != behind && found[i] != sitsOut {
+		if found[i] != fit && !found[i].passes() {
 			reasons, lacksNew = append(reasons, found[i].explain(node)), lacksNew || present.Index(node.Key) < 0
 		}
 	}
@@ -264,7 +274,7 @@ func (p *Prober) probe(ctx context.Context, node protocol.Node, height uint64, r
 	if err != nil || len(reply) != 1 || fitness(reply[0]) == deniedSecret {
 		return unreachable
 	}
-	if f := fitness(reply[0]); f != fit && f != sitsOut || <-answersDevices {
+	if f := fitness(reply[0]); f != fit && f != sitsOut && f != lacksHistory || <-answersDevices {
 		return f
 	}
 	return unreachableByDevices
@@ -304,6 +314,8 @@ func (p *Prober) fitness(q question) fitness {
 	}
 	if !p.hasCaughtUp.Load() || p.replica.Store.Height()+probeSlack < q.height {
 		return behind
+	} else if p.replica.Store.Lacking() > 0 {
+		return lacksHistory
 	} else if p.members.Seated() && !p.hasVoted() {
 		return sitsOut
 	}

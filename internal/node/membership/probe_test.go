@@ -33,6 +33,10 @@ func TestAChangeOfCommitteeMayAddNoFault(t *testing.T) {
 		"one that stays is given no secret": {present.Nodes, map[int]fitness{0: deniedSecret}, protocol.NodeNotReady},
 		"three that stay sit out":           {swapped, map[int]fitness{0: sitsOut, 1: sitsOut, 2: sitsOut}, protocol.OK},
 		"it shrinks, and one sits out":      {present.Nodes[:4], map[int]fitness{0: sitsOut}, protocol.NodeCatchingUp},
+		"the newcomer lacks history":        {swapped, map[int]fitness{6: lacksHistory, 0: unreachable}, protocol.OK},
+		"only four archives are whole":      {swapped, map[int]fitness{6: lacksHistory, 0: lacksHistory, 1: lacksHistory}, protocol.NodeCatchingUp},
+		"only four are known to be":         {swapped, map[int]fitness{6: lacksHistory, 0: unreachable, 1: unreachable}, protocol.NodeNotReady},
+		"it shrinks, and one lacks history": {present.Nodes[:4], map[int]fitness{0: lacksHistory}, protocol.NodeCatchingUp},
 		"it shrinks":                        {present.Nodes[:4], nil, protocol.OK},
 		"it shrinks, and one is silent":     {present.Nodes[:4], map[int]fitness{0: unreachable}, protocol.NodeNotReady},
 	} {

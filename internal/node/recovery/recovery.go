@@ -148,8 +148,11 @@ func (r *Recovery) Frozen() bool {
 		roster.Committee().Index(r.host.Home.PublicKey()) >= 0
 }
 
-// Intact reports whether the archive is known to hold every block that this node has signed for.
-func (r *Recovery) Intact() bool { return r.host.Store.Intact() && r.RolledBack() == nil }
+// Intact reports whether the archive is known to hold every block that this node has signed for. One with a gap
+// reaches that far, but those blocks may be in the gap.
+func (r *Recovery) Intact() bool {
+	return r.host.Store.Intact() && r.host.Store.Lacking() == 0 && r.RolledBack() == nil
+}
 
 // Hold returns once the node is not frozen. Until then it takes part in the recovery. No session may run meanwhile.
 func (r *Recovery) Hold(ctx context.Context) error {
@@ -179,12 +182,12 @@ func (r *Recovery) level(ctx context.Context) error {
 	return r.sit(ctx, news.Roster)
 }
 
-// hasSigned reports whether the node has signed a handover of the present epoch. That may be complete, so the
+// HasSigned reports whether the node has signed a handover of the present epoch. That may be complete, so the
 // archive must not grow past it.
-func (r *Recovery) hasSigned() bool { return r.pledgeFor(r.host.Roster().Epoch()).signed != nil }
+func (r *Recovery) HasSigned() bool { return r.pledgeFor(r.host.Roster().Epoch()).signed != nil }
 
 func (r *Recovery) fetch(ctx context.Context, news catchup.News) error {
-	if r.hasSigned() && r.host.Tip().Epoch >= r.host.Roster().Epoch() {
+	if r.HasSigned() && r.host.Tip().Epoch >= r.host.Roster().Epoch() {
 		return nil
 	}
 	err := r.host.Fetch(ctx, news)
@@ -228,7 +231,7 @@ func (r *Recovery) sit(ctx context.Context, roster *protocol.Roster) error {
 	if err != errSittingOver {
 		return err
 	}
-	if served == nil || r.host.Roster().Epoch() > roster.Epoch() || r.hasSigned() || ctx.Err() != nil { // A handover may give those blocks up.
+	if served == nil || r.host.Roster().Epoch() > roster.Epoch() || r.HasSigned() || ctx.Err() != nil { // A handover may give those blocks up.
 		return ctx.Err()
 	}
 	// The peer that has them may never be among the first to answer, and may be too slow for a fetch that starts afresh.
@@ -244,7 +247,7 @@ func (r *Recovery) awaitBlocks(ctx context.Context, heard *atomic.Pointer[catchu
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	for tip := r.host.Tip(); throttle.Sleep(ctx, retryEvery) == nil; {
-		if news := heard.Load(); news != nil && news.Height() > tip.Height && !r.hasSigned() {
+		if news := heard.Load(); news != nil && news.Height() > tip.Height && !r.HasSigned() {
 			_ = r.host.Peers.Fetch(ctx, *news, tip.Point, func(span *catchup.Span) { // Only blocks that arrive count.
 				served = cmp.Or(served, span)
 				enough()

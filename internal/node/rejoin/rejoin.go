@@ -3,6 +3,8 @@
 // A node cannot tell whether its disk is up to date, empty, an old copy, or missing its last
 // writes. So every start is the same, and so is having fallen behind. The node replays what it
 // has, asks 2f peers how far the committee has got, and fetches the rest from their archives.
+//
+// If that is far, it takes a snapshot (snapshot.go), and fetches the blocks before it once it votes (history.go).
 package rejoin
 
 import (
@@ -11,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +46,13 @@ type Rejoiner struct {
 	Waiting *rate.Sometimes // keeps a long wait from filling the log
 	// Contradicted reports whether the archive holds another outcome at the same height.
 	Contradicted func(protocol.Outcome) bool
+	// Pledged reports whether the node has signed the handover of a recovery, past which its archive must not grow.
+	Pledged func() bool
+	// EagerSnapshots is node.Parts.EagerSnapshots.
+	EagerSnapshots bool
+
+	transfer atomic.Pointer[Transfer]
+	hurried  atomic.Pointer[time.Time] // when the node last voted, or got nearer to that
 
 	joined   bool          // it has caught up once, since it started
 	began    place         // where the last session began
@@ -79,9 +89,7 @@ func (r *Rejoiner) Load(ctx context.Context) error {
 			return err
 		}
 	}
-	verifiers := protocol.Verifiers(func(epoch uint32) (protocol.Verifier, error) { return r.awaitVerifier(ctx, epoch) })
-	err := r.Replica.Load(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.awaitBlocks})
-	if err != nil {
+	if err := r.loadOrSkip(ctx); err != nil {
 		return err
 	}
 	r.Log.Info("replayed the archive", "height", r.Replica.Tip().Height, "took", time.Since(start))
@@ -212,12 +220,9 @@ func (r *Rejoiner) Reconsider(ctx context.Context) error {
 	return fmt.Errorf("%w: it was shown a handover that was lost, and its peers follow another", recovery.ErrStartOver)
 }
 
-// FetchUpTo replays as much as the peers will serve of what the news promises. It
+// replayUpTo replays as much as the peers will serve of what the news promises. It
 // fetches one span while it replays the last.
-func (r *Rejoiner) FetchUpTo(ctx context.Context, news catchup.News) error {
-	if _, err := r.awaitVerifier(ctx, news.Roster.Epoch()); err != nil {
-		return err
-	}
+func (r *Rejoiner) replayUpTo(ctx context.Context, news catchup.News) error {
 	from, start := r.Replica.Tip(), time.Now()
 	if err := r.Members.Certify(news.Certificate); err != nil || from.Height >= news.Height() {
 		return err
@@ -240,6 +245,7 @@ func (r *Rejoiner) FetchUpTo(ctx context.Context, news catchup.News) error {
 	})
 	group.Go(func() error {
 		for span := range spans {
+			r.noteHurry()
 			if err := r.Replay(ctx, span); err != nil {
 				return err
 			}

@@ -15,6 +15,9 @@ import (
 // Work is measured in small commands. A checkpoint costs in proportion to the
 // number of devices, so it is due after work in the same proportion: its cost
 // per sync is then the same for a ledger of any size, and replay stays short.
+//
+// Every node counts from the first block or from a checkpoint, so all have theirs at the same heights, and can sign
+// them together. A change to this rule therefore takes a new ledger.CheckpointVersion.
 const (
 	defaultCheckpointWork = 20_000
 	devicesPerWork        = 4
@@ -30,6 +33,7 @@ type checkpointer struct {
 	work    int
 	held    atomic.Pointer[ledger.Snapshot]
 	writing sync.Mutex
+	stopped sync.Once
 }
 
 // consider counts the work of the block that l has just applied. If a checkpoint
@@ -67,4 +71,4 @@ func (c *checkpointer) certified(height uint64) {
 }
 
 // stop waits for a checkpoint that is being written, and lets no other start.
-func (c *checkpointer) stop() { c.writing.Lock() }
+func (c *checkpointer) stop() { c.stopped.Do(c.writing.Lock) }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
@@ -26,6 +27,7 @@ const maxUncertified = 480
 type Replica struct {
 	Store       *store.Store
 	checkpoints *checkpointer
+	restored    atomic.Uint64 // the height of the checkpoint that Load began with
 
 	mu       sync.RWMutex
 	ledger   *ledger.Ledger
@@ -50,10 +52,17 @@ func (r *Replica) Close() error {
 
 // Load brings the replica to the end of the node's own archive.
 func (r *Replica) Load(ctx context.Context, from store.Source) error {
+	restored := from.Restored
+	from.Restored = func(height uint64) {
+		if r.restored.Store(height); restored != nil {
+			restored(height)
+		}
+	}
 	from.Replayed = func(l *ledger.Ledger, applied *ledger.Applied) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.moved(l, applied)
+		r.checkpoints.certified(r.Certified()) // so that a long replay goes on where it stopped
 	}
 	loaded, err := r.Store.Load(ctx, from)
 	if err != nil {
@@ -66,6 +75,12 @@ func (r *Replica) Load(ctx context.Context, from store.Source) error {
 	return nil
 }
 
+// Adopt makes a snapshot the store's checkpoint. The replica must then be closed.
+func (r *Replica) Adopt(ctx context.Context, ledger protocol.Hash, snapshot *protocol.Snapshot) error {
+	r.checkpoints.stop()
+	return r.Store.Adopt(ctx, ledger, snapshot)
+}
+
 // Progress returns the height of the last block applied, and whether Load has finished. Until it has, the rest of the
 // replica is that of an empty ledger, so the height is only for showing.
 func (r *Replica) Progress() (height uint64, loaded bool) {
@@ -73,6 +88,8 @@ func (r *Replica) Progress() (height uint64, loaded bool) {
 	defer r.mu.RUnlock()
 	if !r.loaded && r.last != nil {
 		return r.last.Outcome.Height, false
+	} else if !r.loaded {
+		return r.restored.Load(), false
 	}
 	return r.ledger.Height(), r.loaded
 }

@@ -1,4 +1,5 @@
-// Package archive keeps every block, from height 1 on, and enough certificates to prove them.
+// Package archive keeps every block, from height 1 on, and enough certificates to prove them. For a while after a
+// snapshot it lacks some: see gap.go.
 //
 // Blocks lie end to end in volumes: files of about 16 MiB, each named for its first height. Only
 // the last volume grows, and the next is begun only once it is synced, so a crash can tear nothing
@@ -65,7 +66,7 @@ func Open(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Arc
 		return nil, err
 	}
 	a := &Archive{volumeSize: volumeSize, log: log}
-	intact, torn, err := a.load(fsys, folder)
+	intact, torn, err := a.loadTidily(fsys, folder)
 	if err != nil {
 		return nil, err
 	}

@@ -17,9 +17,13 @@ import (
 // damaged is simply passed over.
 var certificatesFormat = disk.Format{Magic: "TLYcerts", Version: 1}
 
-// AddCertificates durably keeps certificates, lowest first, of blocks that are already durable.
+// AddCertificates durably keeps certificates, lowest first, of blocks that are already durable. It passes over those in a gap.
 func (a *Archive) AddCertificates(certificates ...Record) error {
 	for len(certificates) > 0 {
+		if a.lacks(certificates[0].Height) != nil {
+			certificates = certificates[1:]
+			continue
+		}
 		first, last := a.volumeOf(certificates[0].Height)
 		n, _ := slices.BinarySearchFunc(certificates, Record{Height: last + 1}, byHeight)
 		if n == 0 {

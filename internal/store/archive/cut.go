@@ -16,6 +16,9 @@ func CutAfter(fsys disk.FS, folder string, height uint64) error {
 	if _, _, err := r.load(fsys, folder); err != nil {
 		return err
 	}
+	for r.lacks(height) != nil {
+		height = r.VolumeStart(height) - 1
+	}
 	if r.promised > height && r.lost() == nil { // They are given up on purpose, so the archive stays intact.
 		if err := r.writeFlag(height); err != nil {
 			return err

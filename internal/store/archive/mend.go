@@ -22,7 +22,11 @@ func (r *Reader) Damage() <-chan uint64 { return r.damage }
 // Check reads all of the volume that holds a height, clears away its damaged certificates, and
 // returns the first height after it.
 func (a *Archive) Check(height uint64) (next uint64, err error) {
+	lacking := a.lacks(height) != nil
 	first, last := a.volumeOf(height)
+	if lacking {
+		return last + 1, nil
+	}
 	files, err := a.certificates.Heights()
 	for _, file := range files {
 		if first <= file && file <= last { // A volume that was lost is mended under other names, and leaves its certificates behind.

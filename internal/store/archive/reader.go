@@ -32,7 +32,8 @@ type Reader struct {
 
 	mu        sync.Mutex
 	height    uint64
-	firsts    []uint64              // each volume's first height
+	firsts    []uint64 // each volume's first height, and each gap's
+	gaps      []Gap
 	positions map[uint64][]position // by volume; learnt while reading
 }
 
@@ -70,6 +71,9 @@ func (r *Reader) load(fsys disk.FS, folder string) (intact, torn []byte, err err
 		return nil, nil, err
 	}
 	if r.firsts, err = r.volumes.Heights(); err != nil {
+		return nil, nil, err
+	}
+	if err := r.readGaps(); err != nil {
 		return nil, nil, err
 	}
 	if !slices.Contains(r.firsts, 1) {
@@ -128,7 +132,7 @@ func (r *Reader) volumeOf(height uint64) (first, last uint64) {
 	return r.firsts[next-1], r.firsts[next] - 1
 }
 
-// Blocks yields the durable blocks from a height on. It ends with a *DamageError if it meets damage.
+// Blocks yields the durable blocks from a height on. It ends with a *DamageError if it meets damage, or ErrLacking at a gap.
 func (r *Reader) Blocks(from uint64) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for next, more := max(from, 1), true; more && next <= r.Height(); {
@@ -154,6 +158,9 @@ func (r *Reader) Block(height uint64) (Record, error) {
 
 // scan visits the blocks from a height to the end of its volume, until visit returns false.
 func (r *Reader) scan(from uint64, visit func(Record) bool) error {
+	if err := r.lacks(from); err != nil {
+		return err
+	}
 	first, last := r.volumeOf(from)
 	at := r.nearestPosition(first, from)
 	file, err := r.volumes.FS.Open(r.volumes.Path(first))

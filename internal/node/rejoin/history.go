@@ -1,0 +1,78 @@
+package rejoin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+)
+
+const (
+	// defaultHistoryMbit is a third of the narrowest line that a node may have.
+	defaultHistoryMbit = 16
+	// historyWaits is how long history waits for a node that neither votes nor gets any nearer to it. Its committee may have stopped.
+	historyWaits = 20 * time.Second
+)
+
+// noteHurry keeps history off the line, which the node needs in order to vote.
+func (r *Rejoiner) noteHurry() { r.hurried.Store(new(time.Now())) }
+
+// FetchHistory fills the gaps that snapshots have left in the archive, newest first, while the node has nothing more
+// urgent to fetch. It returns nil once the archive is whole. A new gap comes only with a new start.
+func (r *Rejoiner) FetchHistory(ctx context.Context, hasVoted func() bool) error {
+	s, began := r.Replica.Store, time.Now()
+	if s.Lacking() == 0 {
+		return nil
+	}
+	r.Log.Warn("the archive lacks history, which the node fetches once it votes", "blocks", s.Lacking())
+	r.noteHurry()
+	for pause := time.Duration(0); s.Lacking() > 0; {
+		if err := throttle.Sleep(ctx, pause); err != nil {
+			return err
+		}
+		pace := int64(cmp.Or(r.Home.Config.HistoryMbit, defaultHistoryMbit)) * 1e6 / 8
+		if !r.Members.Seated() && r.Prober.HasCaughtUp() { // It has no votes to delay, and a change of committee may be waiting for it.
+			pace = 0
+		} else if hasVoted() {
+			r.noteHurry()
+		} else if pause = retryEvery; time.Since(*r.hurried.Load()) < historyWaits {
+			continue
+		}
+		if err := r.fillGap(ctx, pace); err == nil {
+			pause = 0
+		} else if pause = time.Second; errors.Is(err, catchup.ErrNoneHas) || errors.Is(err, disk.ErrDamaged) {
+			r.Waiting.Do(func() { r.Log.Warn("cannot fetch more history yet", "blocks", s.Lacking(), "reason", err) })
+		} else {
+			return err
+		}
+	}
+	r.Log.Info("the archive is whole", "took", time.Since(began))
+	return nil
+}
+
+// fillGap fetches and saves the last blocks of the highest gap.
+func (r *Rejoiner) fillGap(ctx context.Context, pace int64) error {
+	s, roster := r.Replica.Store, r.Members.Roster()
+	gaps := s.Gaps()
+	gap := gaps[len(gaps)-1]
+	if latest := s.LatestCertificate(); latest != nil && latest.Outcome.Epoch > roster.Epoch() {
+		return fmt.Errorf("%w: a handover", catchup.ErrNoneHas)
+	}
+	h, err := r.Peers.History(ctx, roster, gap.First, catchup.Point{Height: gap.Last, Outcome: gap.Anchor}, pace)
+	if err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	if h.After.Height < gap.First {
+		if own, err := s.HashAt(ctx, roster.Ledger, h.After.Height); err != nil {
+			return err
+		} else if own != h.After.Outcome {
+			return fmt.Errorf("the archive's first %d blocks are of another history than the rest; keep its data folder for study, and start it with an empty one", h.After.Height)
+		}
+	}
+	return s.Fill(h.After.Outcome, h.Blocks, h.Certificates)
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// mostCuts is more fsyncs than a node makes from its start to the end of any one step of a snapshot.
+const mostCuts = 120
+
+// takesSnapshots reports whether this seed's nodes take them, however little they save. The others' nodes replay every block.
+func (w *world) takesSnapshots() bool { return w.seed/2%2 == 1 }
+
+// interruptASnapshot empties a node, and ends each of its processes a few fsyncs further on than the last, until its
+// archive is whole. The liars vote meanwhile, but offer a false state, and spoil pieces and history.
+func (w *world) interruptASnapshot() {
+	if !w.takesSnapshots() {
+		return
+	}
+	w.awaitWholeArchives()
+	w.within("make blocks enough to skip", func(ctx context.Context) error {
+		return until(ctx, func() bool { return w.judge.highest > 2*checkpointWork || w.orderSomething(ctx) != nil })
+	})
+	r := fork(w.plots)
+	m := pick(r, w.honestMembers())
+	m.powerOff(r, powerCut)
+	m.wipe()
+	for syncs := 1; syncs < mostCuts && w.ctx.Err() == nil; syncs += 1 + r.IntN(6) {
+		m.start()
+		w.within("let a node write to its disk", func(ctx context.Context) error { return m.awaitSyncs(ctx, syncs) })
+		if h := m.health(); h.IsWhole() && !h.Indexing {
+			break
+		}
+		w.done["interrupted snapshots"]++
+		m.powerOff(r, oneOf(r, killed, powerCut, powerCut))
+	}
+	if m.process == nil {
+		m.start()
+	}
+	w.awaitAll()
+	w.awaitWholeArchives()
+}
+
+func (m *machine) awaitSyncs(ctx context.Context, count int) error {
+	for range count {
+		select {
+		case <-m.drive.syncing.next():
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (w *world) awaitWholeArchives() {
+	w.within("give every honest node its history", func(ctx context.Context) error {
+		lacking := func(m *machine) bool { return !m.health().IsWhole() || m.health().Indexing }
+		return until(ctx, func() bool { return !slices.ContainsFunc(w.honestMembers(), lacking) })
+	})
+}
+
+// poison is what a liar makes of its answer about a snapshot. The gang's false state is an old checkpoint, which
+// loads without complaint, under the name of a new one.
+func (g *gang) poison(from *machine, topic peer.Topic, answer []byte) []byte {
+	parts, err := catchup.Unpack(answer[1:])
+	if err != nil || answer[0] != 0 || len(parts) == 0 {
+		return answer
+	}
+	if files, _ := filepath.Glob(filepath.Join(from.home.StoreDir(), "checkpoints", "*.state")); g.falseState == nil && len(files) > 0 {
+		g.falseState = must(os.ReadFile(files[0]))
+	}
+	switch topic {
+	case catchup.TopicOffer:
+		for i, raw := range parts {
+			m := must(protocol.DecodeSnapshot(raw)).Manifest
+			truth := m.Hash(g.founding.Ledger)
+			m.Size, m.Pieces = min(int64(len(g.falseState)), protocol.PieceSize), []protocol.Hash{protocol.HashOf(g.falseState)}
+			if vote := m.Vouch(g.judge.roster, from.home.Key); vote != nil {
+				parts[i], g.falseManifests[truth] = vote.Encode(), m.Hash(g.founding.Ledger)
+			}
+		}
+	case catchup.TopicPiece:
+		id := oneOf(g.random, protocol.Hash(parts[0]), g.falseManifests[protocol.Hash(parts[0])])
+		parts = [][]byte{id[:], g.falseState}
+	case catchup.TopicHistory:
+		if oneIn(g.random, 2) {
+			return nil
+		}
+		parts = slices.Delete(parts, 1, 2)
+	}
+	g.done["lies about snapshots"]++
+	return append([]byte{0}, catchup.Pack(parts)...)
+}
+
+func isAboutSnapshots(topic peer.Topic) bool {
+	return topic == catchup.TopicOffer || topic == catchup.TopicPiece || topic == catchup.TopicHistory
+}
