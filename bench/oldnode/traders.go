@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Every account has three devices, with these keys.
+var keys = []ed25519.PrivateKey{fixture.Key("phone"), fixture.Key("tablet"), fixture.Key("spare")}
+
+// traders are all the devices. They sync in turn, in strides that keep an account's devices apart.
+type traders struct {
+	ledger protocol.Hash
+	logs   []deviceLog
+	turn   int
+}
+
+type deviceLog struct {
+	tip, request uint64
+	head         protocol.Hash
+}
+
+// A basket draws one sync's payments.
+type basket func() []protocol.Entry
+
+// payment is to one of a few accounts far more often than to the rest.
+func payment() protocol.Entry {
+	return protocol.Entry{To: 1 + protocol.AccountID(float64(*accounts)*math.Pow(rand.Float64(), 3)), Amount: 1 + rand.N(protocol.Amount(5000))}
+}
+
+// sales are from least to most payments that answer a till's request, as a wallet's do.
+func sales(least, most int) basket {
+	return func() (entries []protocol.Entry) {
+		for range least + rand.N(most-least+1) {
+			e := payment()
+			e.Ref = fmt.Sprintf("till-%d-%s/%s", 3*uint32(e.To), word(12), e.Amount)
+			entries = append(entries, e)
+		}
+		return entries
+	}
+}
+
+func word(length int) string {
+	const letters = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	word := make([]byte, length)
+	for i := range word {
+		word[i] = letters[rand.N(len(letters))]
+	}
+	return string(word)
+}
+
+// take returns the first of so many turns.
+func (t *traders) take(turns int) int {
+	t.turn += turns
+	return t.turn - turns
+}
+
+// sync makes the next sync of the device whose turn it is. Only an audit checks the signatures in an archive, so old
+// syncs go without, which is twenty times as quick.
+func (t *traders) sync(turn int, at protocol.Time, draw basket, signed bool) []byte {
+	const stride = 104729
+	i := turn * stride % len(t.logs)
+	d, key := &t.logs[i], keys[i%len(keys)]
+	if d.request == 0 {
+		d.head = protocol.HashOf(fmt.Append(nil, i))
+	}
+	entries, head := draw(), d.head
+	for j := range entries {
+		entries[j].Time = int64(at/1000) - int64(len(entries)-j)*60
+		head = protocol.Chain(head, &entries[j])
+	}
+	segment := protocol.NewSegment(protocol.DeviceID(i+1), d.tip+1, d.head, entries)
+	d.tip, d.head, d.request = d.tip+uint64(len(entries)), head, d.request+1
+	request := protocol.Request{Number: d.request, Demand: protocol.Demand{Want: 5e6}}
+	if signed {
+		return protocol.SignSync(t.ledger, key, segment, head, request)
+	}
+	return protocol.Command{Sync: &protocol.Sync{Key: protocol.PublicKeyOf(key), Segment: segment, Request: request}}.Encode(t.ledger)
+}
+
+const syncsPerSecond = 100
+
+// A load is syncs that come on time, whether or not the earlier ones have been answered.
+type load struct {
+	mu    sync.Mutex
+	began time.Time
+	waits []time.Duration
+	bytes int
+}
+
+type waits struct {
+	Syncs int   `json:"syncs"`
+	P50   int64 `json:"p50"`
+	P99   int64 `json:"p99"`
+	Max   int64 `json:"max"`
+}
+
+// run sends them to some nodes in turn, until ctx ends. A sync that is not confirmed at its first try ends the program.
+func (l *load) run(ctx context.Context, t *traders, draw basket, roster *protocol.Roster, nodes []protocol.Node) {
+	transport := dial.New(dial.Options{})
+	for due := time.Now(); throttle.SleepUntil(ctx, due) == nil; due = due.Add(time.Second / syncsPerSecond) {
+		turn := t.take(1)
+		command := t.sync(turn, protocol.TimeOf(due), draw, true)
+		go func() {
+			reply, err := transport.Submit(ctx, nodes[turn%len(nodes)], command, roster.Epoch())
+			waited := time.Since(due)
+			if ctx.Err() != nil {
+				return
+			}
+			check(err)
+			confirmation := fixture.Must(protocol.DecodeConfirmation(reply.Confirmation))
+			check(cmp.Or(roster.Verify(confirmation), confirmation.Result.Code.Err()))
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.waits, l.bytes = append(l.waits, waited), l.bytes+len(command)
+		}()
+	}
+}
+
+// lap sums up the syncs that have been confirmed since the last.
+func (l *load) lap() (w waits, mbit float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.Sort(l.waits); len(l.waits) > 0 {
+		at := func(percent int) int64 { return l.waits[(len(l.waits)-1)*percent/100].Milliseconds() }
+		w, mbit = waits{len(l.waits), at(50), at(99), at(100)}, math.Round(float64(l.bytes)*8/1e5/time.Since(l.began).Seconds())/10
+	}
+	l.began, l.waits, l.bytes = time.Now(), nil, 0
+	return w, mbit
+}
