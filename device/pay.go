@@ -13,7 +13,7 @@ import (
 type Bill struct {
 	To     protocol.AccountID
 	Amount protocol.Amount
-	Ref    string           // optional; the payee sees it in its statement
+	Ref    string           // optional; the payee sees it in its statement. See Fits.
 	Refund protocol.SpendID // the spend that this pays back, if any
 	// Extension asks for a later kind of entry, which the rules of the grant's epoch must have.
 	Extension protocol.Extension
@@ -85,7 +85,11 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 }
 
 func (b Bill) entry(date int64) protocol.Entry {
-	return protocol.Entry{To: b.To, Amount: b.Amount, Time: date, Ref: b.Ref, Refund: b.Refund, Extension: b.Extension}
+	e := protocol.Entry{To: b.To, Amount: b.Amount, Time: date, Ref: b.Ref, Refund: b.Refund, Extension: b.Extension}
+	if !b.Single {
+		setReference(&e, b.Ref)
+	}
+	return e
 }
 
 // Unpaid looks for earlier payments towards a request, as ParseInvoice has read it.
@@ -123,7 +127,7 @@ func (d *Device) checkOnce(bill Bill, e protocol.Entry) (owed protocol.Amount, r
 
 // approve says why an entry may not pay a bill, or else what would be left of that. A refusal changes nothing.
 func (d *Device) approve(bill Bill, e protocol.Entry) (owed protocol.Amount, err error) {
-	if err := cmp.Or(d.usable(), d.checkEntry(&e)); err != nil {
+	if err := cmp.Or(d.usable(), d.checkEntry(&e, bill.Ref)); err != nil {
 		return 0, err
 	}
 	switch owed, err = d.checkOnce(bill, e); {
@@ -146,17 +150,6 @@ func (d *Device) grantedAt(e *protocol.Entry) protocol.Time {
 		return grant.Outcome.Time
 	}
 	return 0
-}
-
-// checkEntry refuses an entry that would wedge the log, or that a payee would take for a cheat's.
-func (d *Device) checkEntry(e *protocol.Entry) error {
-	rules := 1
-	if e.Extension != "" {
-		if grant, err := protocol.DecodeConfirmation(d.proof); err == nil && grant.Outcome.Epoch <= d.roster.Epoch() {
-			rules = d.roster.CommitteeOf(grant.Outcome.Epoch).Rules
-		}
-	}
-	return e.CheckUnder(rules)
 }
 
 // A Payment is a spend that this device made.

@@ -242,7 +242,7 @@ func TestAReferenceThatDoesNotFitBesideItsTillIsRefusedAndNotCut(t *testing.T) {
 	w.member("shop", "0", "till")
 	w.member("farm", "100.00", "phone")
 	pay := "pay --device phone " + w.do("request --device till 2.00 --standing").Request + " --ref "
-	w.refused("usage", "%s%s", pay, strings.Repeat("7", protocol.MaxRefBytes-2))
+	w.refused("usage", "%s%s", pay, strings.Repeat("7", 44))
 	w.do("%sinvoice7", pay)
 }
 

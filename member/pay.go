@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"ferrowmere.coop/tallyline/client"
@@ -20,6 +21,8 @@ type Draft struct {
 	Payee string            // its name, only if the request proves it
 	Note  string            // kept with the payment, if that answers a single request
 	Till  protocol.DeviceID // see TillOption
+	// NoteCut says that the request has a longer note than its payment has room for. The member must be told.
+	NoteCut bool
 }
 
 // Read drafts the payment that a payto URI asks for. That of a standing request has its note and till as the reference. It needs no network.
@@ -39,11 +42,18 @@ func (a Account) parse(text string) (d Draft, err error) {
 	}
 	_, query, _ := strings.Cut(strings.TrimSpace(text), "?")
 	options, _ := url.ParseQuery(query) // ParseInvoice has checked it
-	if d.Note = client.Tidy(options.Get(NoteOption)); !d.Single {
-		d.Note, d.Till = client.Clip(d.Note, protocol.MaxRefBytes), parseTill(options.Get(TillOption))
+	note := TidyNote(options.Get(NoteOption))
+	if d.Note = SaleNote(note); !d.Single {
+		rules := 1
+		if known, _ := strconv.Atoi(options.Get(RulesOption)); known > 1 {
+			rules, err = a.Device.Rules()
+		}
+		d.Till = parseTill(options.Get(TillOption))
+		d.Note = device.Fitting(d.Note, d.Till, rules)
 		d.Ref = WithTill(d.Note, d.Till)
 	}
-	return d, nil
+	d.NoteCut = d.Note != note
+	return d, err
 }
 
 // KeepPayee keeps the name on a request, for the history. Retired keys could name anyone anything, so their card names only the request that it is on.

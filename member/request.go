@@ -1,13 +1,12 @@
 package member
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
@@ -20,16 +19,9 @@ const (
 	// TillOption names the device that printed a standing request. The payer copies it into the payment's
 	// reference, because tills cannot talk to each other, and so only one of them may call a receipt good.
 	TillOption = "till"
+	// RulesOption is a version of the rules that the till knows. Without it, a payer keeps to version 1.
+	RulesOption = "rules"
 )
-
-// WithTill makes the reference of a payment that answers no single request: its note, and any till, as in "Fare @till7".
-func WithTill(note string, till protocol.DeviceID) string {
-	if till == 0 {
-		return note
-	}
-	suffix := fmt.Sprint(" ", sales.TillPrefix, till)
-	return strings.TrimSpace(client.Clip(note, protocol.MaxRefBytes-len(suffix)) + suffix)
-}
 
 // parseTill returns 0 for a text that is not a device's number.
 func parseTill(text string) protocol.DeviceID {
@@ -62,14 +54,18 @@ type Request struct {
 
 // Request makes a payto URI, and keeps what it asks for. It needs no network.
 func (a Account) Request(ask Asking) (r Request, err error) {
-	d, note := a.Device, client.Tidy(ask.Note)
+	d, till, note, field := a.Device, a.Device.Identity().Device, TidyNote(ask.Note), NoteField(SaleNote)
+	shortNote := device.Fitting(note, till, 1) // all that a payer under version 1 of the rules can copy
 	if r.Amount = ask.Amount; ask.Standing {
+		field = a.PrintedNote()
 		r.Text, err = d.StandingInvoice(ask.Amount)
-		r.Text += fmt.Sprintf("&%s=%d", TillOption, d.Identity().Device)
+		if r.Text += fmt.Sprintf("&%s=%d", TillOption, till); shortNote != note {
+			r.Text += "&" + RulesOption + "=2"
+		}
 	} else {
 		r.Text, err = d.Invoice(ask.Amount)
 	}
-	if err != nil {
+	if err = cmp.Or(err, field.Check(note)); err != nil {
 		return Request{}, err
 	}
 	r.Text = withNote(r.Text, note)
@@ -81,7 +77,8 @@ func (a Account) Request(ask Asking) (r Request, err error) {
 	}
 	err = a.edit(func(t *sales.Table) {
 		if ask.Standing {
-			t.Print(draft.Ref, r.Amount)
+			t.Print(WithTill(note, till), r.Amount)
+			t.Print(WithTill(shortNote, till), r.Amount)
 		} else {
 			t.Request(r.Reference, r.Amount, note)
 		}

@@ -18,7 +18,7 @@ type Tag uint32
 
 // fieldsSince lists the fields that this build knows, each with the version of the rules that brought it.
 // Version 1 has none.
-var fieldsSince = map[Tag]int{}
+var fieldsSince = map[Tag]int{lettersField: 2, utf16Field: 2}
 
 // maxExtensionBytes keeps a receipt within reach of QR codes.
 const maxExtensionBytes = 4 << 10

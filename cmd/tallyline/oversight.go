@@ -227,5 +227,5 @@ func describeEntry(e protocol.Entry) string {
 	if e.GrantedAt != 0 {
 		times += ", under a grant of " + e.GrantedAt.Std().UTC().Format(time.RFC3339Nano)
 	}
-	return fmt.Sprintf("pays %s to %s (%s) %s", e.Amount, accountName(e.To), times, note(e.Ref, e.Refund))
+	return fmt.Sprintf("pays %s to %s (%s) %s", e.Amount, accountName(e.To), times, note(e.Spelt().Ref, e.Refund))
 }

@@ -14,7 +14,6 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
@@ -45,7 +44,7 @@ ref. It pays them all or none, and only once under its --id.`,
   tallyline pay --device office --batch wages.csv --id wages-2027-w03 --fetch`,
 		Args: payArguments,
 	}
-	ref := cmd.Flags().String("ref", "", fmt.Sprintf("a `TEXT` of up to %d bytes for both statements", protocol.MaxRefBytes))
+	ref := cmd.Flags().String("ref", "", "a short `TEXT` for both statements; one that does not fit is refused")
 	// --part lets several devices share a bill that none can pay alone. It is off so that no bill is underpaid by mistake. Turn it
 	// on when the grant is too small and there is no signal. Its gain was not measured (journal/fewer-cases.md, "Parts").
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
@@ -60,7 +59,9 @@ ref. It pays them all or none, and only once under its --id.`,
 		if err != nil {
 			return nil, err
 		}
-		payer.payee = request.Payee
+		if payer.payee = request.Payee; request.NoteCut && *ref == "" {
+			payer.noteCutTo = request.Note
+		}
 		what := []any{request.To, request.Amount, request.Ref, request.Note, request.Till, *ref}
 		return payer.pay(d, what, args[1:], func() (bill member.Draft, err error) {
 			bill = request
@@ -69,7 +70,9 @@ ref. It pays them all or none, and only once under its --id.`,
 			}
 			if !bill.Single {
 				bill.Ref = member.WithTill(cmp.Or(*ref, request.Note), request.Till)
-				if kept, _ := sales.SplitTill(bill.Ref); request.Till != 0 && *ref != "" && kept != strings.TrimSpace(*ref) {
+				if field, err := (member.Account{Device: d}).PaymentNote(request.Till); err != nil {
+					return bill, err
+				} else if kept := field(*ref); request.Till != 0 && kept != *ref {
 					return bill, cli.Usagef("only %q of --ref fits beside the number of the request's till; shorten it", kept)
 				}
 			} else if *ref != "" {
@@ -129,19 +132,21 @@ func amountToPay(r member.Draft, args []string, part bool) (protocol.Amount, err
 
 type paid struct {
 	device.Paid
-	Name string `json:"name,omitzero"`
+	Name      string `json:"name,omitzero"`
+	NoteCutTo string `json:"note_cut_to,omitzero"`
 	notices
 	shown
 }
 
 // A payer makes a payment as its command's flags say.
 type payer struct {
-	cmd     *cobra.Command
-	show    *qrOptions
-	payee   string // the name that the request proves, if any
-	id      string
-	fetch   bool
-	timeout cli.Duration
+	cmd       *cobra.Command
+	show      *qrOptions
+	payee     string // the name that the request proves, if any
+	noteCutTo string // what the payment has of the request's note, if that is not all
+	id        string
+	fetch     bool
+	timeout   cli.Duration
 }
 
 func payFlags(cmd *cobra.Command) *payer {
@@ -172,9 +177,9 @@ func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() 
 		if err != nil {
 			return nil, err
 		} else if saved.Receipt == "" { // it is confirmed, and was made long ago
-			return paid{Paid: saved, Name: p.payee, notices: noticesOf(d)}, nil
+			return paid{Paid: saved, Name: p.payee, NoteCutTo: p.noteCutTo, notices: noticesOf(d)}, nil
 		}
-		return paid{saved, p.payee, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
+		return paid{saved, p.payee, p.noteCutTo, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
 	}
 	if p.id != "" {
 		return answer(p.save(d, device.Name{Text: p.id}, draft))
@@ -249,6 +254,9 @@ func (p paid) Text(w io.Writer) {
 	fmt.Fprintf(w, "Paid %s to %s, as entry %d. This device can pay %s more.\n", p.Amount, named(p.Name, p.To), p.Seq, p.Remaining)
 	if !p.Repeated.IsZero() {
 		fmt.Fprintf(w, "The same command made this payment at %s, but may not have said so. Nothing more was paid now.\n", when(p.Repeated))
+	}
+	if p.NoteCutTo != "" {
+		fmt.Fprintf(w, "The payment had room for only the start of the request's note: %q.\n", p.NoteCutTo)
 	}
 	fmt.Fprintln(w, "Do not pay again, even if the payee cannot check the receipt yet.")
 	if p.Owed > 0 {

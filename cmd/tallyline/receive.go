@@ -100,6 +100,7 @@ func judged(d *device.Device, v member.Verdict) (cli.Result, error) {
 	if v.Doubt == sales.Unchecked || v.Doubt == sales.MaybeOld && !(v.Why == device.WrongTill && v.OtherTill) {
 		return nil, verdict{v.Received.Doubt()}
 	}
+	v.Entry = v.Spelt()
 	return accepted{v.Received, v.Bill, v.Surplus(), v.Unasked, v.Price, v.Own, noticesOf(d)}, nil
 }
 

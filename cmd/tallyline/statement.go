@@ -59,7 +59,7 @@ func (s *session) firstLines(history lines, limit uint) lines {
 		var seen uint
 		for line, err := range history {
 			s.watchdog.Stop()
-			if seen++; !yield(line, err) || seen == limit {
+			if seen++; !yield(line.Spelt(), err) || seen == limit {
 				return
 			}
 			s.progressed()

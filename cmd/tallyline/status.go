@@ -143,11 +143,14 @@ func paymentsCommand() *cobra.Command {
 		made, madeErr := d.Payments()
 		p := payments{Made: orEmpty(made), notices: noticesOf(d), device: d.Identity().Device}
 		open, err := device.FromTable(d, func(t *sales.Table) []sales.OpenBill {
-			p.Received, p.Paid, p.Behind = orEmpty(t.Receipts()), t.PaidBills(), t.Behind != 0
+			p.Received, p.Paid, p.Behind = orEmpty(spelt(t.Receipts())), t.PaidBills(), t.Behind != 0
 			return t.OpenBills()
 		})
 		status, _ := d.Status() // only for the wording
 		p.lost = status.Stopped == protocol.Lost
+		for i := range p.Made {
+			p.Made[i].Entry = p.Made[i].Spelt()
+		}
 		for _, bill := range open {
 			if bill.Excess > 0 {
 				p.Overpaid = append(p.Overpaid, bill)

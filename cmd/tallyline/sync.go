@@ -71,7 +71,7 @@ func syncCommand() *cobra.Command {
 		}
 		result := syncResult{
 			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: r.Bills,
-			Balance: r.Synced.Balance, Paid: r.Settled.Paid, Refused: r.Settled.Refused, HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
+			Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil && !r.Account.SalesOnly {
 			result.Balance = &r.Account.Balance

@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -64,6 +65,14 @@ func note(ref string, refund protocol.SpendID) string {
 		return strings.TrimSpace("refund of " + spendName(refund) + " " + ref)
 	}
 	return ref
+}
+
+// spelt puts each receipt's whole note in its reference.
+func spelt(receipts []device.Received) []device.Received {
+	for i := range receipts {
+		receipts[i].Entry = receipts[i].Spelt()
+	}
+	return receipts
 }
 
 func parseSpend(text string) (protocol.SpendID, error) {

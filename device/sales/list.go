@@ -73,7 +73,7 @@ func (t *Table) describe(s *Sale, v Verdict) *Payment {
 	if till != 0 && !p.Refund {
 		p.Request = FirstRef(s.Ref)
 	} else {
-		p.Note, _ = SplitTill(s.Ref)
+		p.Note, _ = SplitTill(s.Spelt().Ref)
 	}
 	if s.billed() && (!p.Incoming || till == t.Device) {
 		p.Note = cmp.Or(t.bill(s.To, FirstRef(s.Ref)).note, p.Note)

@@ -107,6 +107,14 @@ func TillOf(ref string) protocol.DeviceID {
 // TillPrefix comes before a till's number in the reference of a payment that answers a standing request.
 const TillPrefix = "@till"
 
+// WithTill makes such a reference of a note, as in "Fare @till7". With no till, it is the note alone.
+func WithTill(note string, till protocol.DeviceID) string {
+	if till == 0 {
+		return note
+	}
+	return strings.TrimSpace(fmt.Sprint(note, " ", TillPrefix, till))
+}
+
 // SplitTill takes such a reference apart. The till is 0 if it names none.
 func SplitTill(ref string) (note string, till protocol.DeviceID) {
 	if at := strings.LastIndex(" "+ref, " "+TillPrefix); at >= 0 {

@@ -304,7 +304,7 @@ func (t *Table) compare(k *Taken, at Counter) {
 		answered = ""
 	}
 	if _, printer := SplitTill(answered); asked == "" && at.Amount == 0 && printer == t.Device {
-		at.Amount = t.bill(t.Account, answered).priceFor(k.Amount)
+		at.Amount = t.bill(t.Account, k.Spelt().Ref).priceFor(k.Amount)
 	}
 	if k.Unasked = asked != "" && asked != answered; asked == "" && at.Amount != 0 && at.Amount != k.Amount {
 		k.Unasked, k.Price = true, at.Amount

@@ -17,7 +17,7 @@ func WriteCSV(w io.Writer, account protocol.AccountID, lines iter.Seq2[protocol.
 		if err != nil {
 			return err
 		}
-		out.Row(time.Unix(line.Time, 0), line.Kind, line.From, line.To, Change(account, line), line.Ref, line.Device, line.Seq, line.Refund, line.Height)
+		out.Row(time.Unix(line.Time, 0), line.Kind, line.From, line.To, Change(account, line), line.Spelt().Ref, line.Device, line.Seq, line.Refund, line.Height)
 	}
 	return out.Flush()
 }

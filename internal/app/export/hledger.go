@@ -187,7 +187,7 @@ func describe(line *protocol.Line) string {
 	if line.Device == 0 {
 		return strings.TrimSpace(string(line.Kind) + " " + plain(line.Ref))
 	}
-	return strings.TrimSpace(fmt.Sprintf("(%d:%d) %s %s", line.Device, line.Seq, line.Kind, plain(line.Ref)))
+	return strings.TrimSpace(fmt.Sprintf("(%d:%d) %s %s", line.Device, line.Seq, line.Kind, plain(line.Spelt().Ref)))
 }
 
 // plain keeps a member's text from being read as a comment, a tag or a new line.

@@ -45,6 +45,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"forgetRecoveryKey": bridge.Func(w.ForgetRecoveryKey),
 		"readRequest":       bridge.Func(w.ReadRequest),
 		"draft":             bridge.Func(w.Draft),
+		"noteRoom":          bridge.Func(w.NoteRoom),
 		"draftRefund":       bridge.Func(w.DraftRefund),
 		"prepare":           bridge.Func(w.Prepare),
 		"pay":               bridge.Func(w.Pay),

@@ -49,7 +49,7 @@ func (s Steward) History(ctx context.Context, at Place) (History, error) {
 		if line.Name = view.Names[line.Other]; entry.Device == 0 {
 			line.Note = entry.Ref
 		} else if !sales.NamesTill(entry.Ref) {
-			line.Note, _ = sales.SplitTill(entry.Ref)
+			line.Note, _ = sales.SplitTill(entry.Spelt().Ref)
 		}
 		page.Lines = append(page.Lines, line)
 	}

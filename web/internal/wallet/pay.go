@@ -17,8 +17,9 @@ type Draft struct {
 	Amount     protocol.Amount    `json:"amount"`
 	Reference  string             `json:"reference,omitzero"` // the request's, if there was one
 	Note       string             `json:"note,omitzero"`
-	Till       protocol.DeviceID  `json:"till,omitzero"` // that printed the request
-	Name       string             `json:"name,omitzero"` // the payee's, only if the committee attests it
+	NoteCut    bool               `json:"noteCut,omitzero"` // as in member.Draft
+	Till       protocol.DeviceID  `json:"till,omitzero"`    // that printed the request
+	Name       string             `json:"name,omitzero"`    // the payee's, only if the committee attests it
 	Refund     protocol.SpendID   `json:"refund,omitzero"`
 	Made       protocol.Time      `json:"made,omitzero"` // as in device.Bill
 	Committees uint32             `json:"committees,omitzero"`
@@ -74,7 +75,7 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 		return Draft{}, err
 	}
 	w.own.KeepPayee(s.Text, r.To)
-	draft := Draft{Account: r.To, Name: r.Payee, Amount: r.Amount, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
+	draft := Draft{Account: r.To, Name: r.Payee, Amount: r.Amount, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, NoteCut: r.NoteCut, Till: r.Till}
 	draft.Stranger = r.Payee == "" && w.device.IsBehind(s.Text)
 	if r.Single {
 		draft.Reference = r.Ref
@@ -106,12 +107,34 @@ func (w *Wallet) Draft(_ context.Context, typed Typed) (d Draft, err error) {
 		return d, err
 	}
 	if typed.Note != "" {
-		d.Note = client.Tidy(typed.Note)
+		d.Note, d.NoteCut = member.TidyNote(typed.Note), false
+		field, err := w.own.PaymentNote(d.Till)
+		if err = cmp.Or(err, field.Check(d.Note)); err != nil {
+			return d, err
+		}
 	}
-	if err := (&protocol.Entry{To: d.Account, Amount: d.Amount, Ref: d.bill().Ref}).Check(); err != nil {
+	if err := (&protocol.Entry{To: d.Account, Amount: d.Amount, Ref: d.Reference}).Check(); err != nil {
 		return d, err
 	}
 	return w.checked(d)
+}
+
+// A Noting is a note that is being typed: for a sale, for a printed code, or else for a payment.
+type Noting struct {
+	Note          string
+	Sale, Printed bool
+	Till          protocol.DeviceID // as in the payment's Draft
+}
+
+// NoteRoom returns how many more letters a note's field takes, or minus how many it has too many.
+func (w *Wallet) NoteRoom(_ context.Context, n Noting) (_ int, err error) {
+	field := member.NoteField(member.SaleNote)
+	if n.Printed {
+		field = w.own.PrintedNote()
+	} else if !n.Sale {
+		field, err = w.own.PaymentNote(n.Till)
+	}
+	return field.Room(member.TidyNote(n.Note)), err
 }
 
 // A Refunding names a payment that was received, and how much of it to pay back.

@@ -20,7 +20,7 @@ func TestAReceiptThatAnswersNoSingleRequestIsGoodAtOneTillOnly(t *testing.T) {
 	n, ctx := newTown(t), t.Context()
 	sheet, ada := n.account(), n.member()
 	office, gate := n.join(sheet), n.join(sheet) // the office has not heard of the gate
-	fare := new(fixture.Must(gate.Request(ctx, Asking{Amount: "2", Note: strings.Repeat("Fare @till9 ", 9), Standing: true})))
+	fare := new(fixture.Must(gate.Request(ctx, Asking{Amount: "2", Note: strings.Repeat("Fare @till9 ", 3), Standing: true})))
 	goodAt := func(request *Request, tills ...*phone) (good []protocol.DeviceID) {
 		receipt := ada.pay(request, 2_00)
 		for _, till := range tills {

@@ -1,6 +1,7 @@
 // Parts that several of the wallet's screens share.
 
 import { reserveNumber } from "../common/accounts.js";
+import { call } from "../common/core.js";
 import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { qrCode } from "../common/qr.js";
@@ -17,6 +18,34 @@ export const form = (options) => widgets.form({ explain, ...options });
 
 export const amountField = (label, props) =>
   widgets.field("amount", label, { tag: "input.amount", inputmode: "decimal", placeholder: money(0), ...props });
+
+/** A note's field says how much room is left once that is so few letters. */
+const littleRoom = 10;
+
+/**
+ * The field for a note. Its room depends on the script, so it counts down, and has no `maxlength`, which would cut a pasted text.
+ * @param {{sale?: boolean, printed?: boolean, till?: number}} use
+ * @param {{hint?: string, value?: string}} [props]
+ */
+export function noteField(use, props) {
+  const field = widgets.field("note", t.pay.note, props);
+  const input = field.querySelector("input");
+  const left = h("p.small.soft", { role: "status", hidden: true });
+  async function count() {
+    const note = input.value;
+    const room = await call("noteRoom", { ...use, note }).catch(() => Infinity); // the form's own call says what is wrong
+    if (note !== input.value) return;
+    left.hidden = room > littleRoom;
+    fill(left, !left.hidden && (room < 0 ? t.pay.noteOver(-room) : t.pay.noteRoom(room)));
+    input.setCustomValidity(room < 0 ? left.textContent : "");
+  }
+  input.addEventListener("input", () => {
+    input.setCustomValidity("");
+    count();
+  });
+  field.append(left);
+  return field;
+}
 
 export const statusChip = (status) => widgets.chip(...statusLooks[status], t.status[status]);
 

@@ -6,7 +6,7 @@ import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
 import { moment, money, time, typed } from "../format.js";
 import { t } from "../language.js";
-import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf, screenName } from "../parts.js";
+import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf, noteField, screenName } from "../parts.js";
 import { explain, mayBeSaved } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { present } from "../shell.js";
@@ -57,7 +57,7 @@ function details(draft) {
     draft.account ? payee(draft) : field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric", value: entered.account }),
     draft.most > 0 && notice("info", (draft.reference ? t.pay.inParts : t.pay.ownCount)(money(draft.most))),
     amountField(t.amount, { required: true, autofocus: true, value: entered.amount, hint: t.pay.available(money(state.remaining)) }),
-    !draft.reference && !draft.most && field("note", t.pay.note, { maxlength: 32, value: entered.note }),
+    !draft.reference && !draft.most && noteField({ till: draft.till }, { value: entered.note }),
   ];
   return { title: t.pay.title, back: "pay", body: form({ fields, label: t.next, submit }) };
 }
@@ -140,6 +140,7 @@ function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(
   const left = state.remaining - draft.amount;
   return [
     (draft.note || left >= 0) && facts(draft.note && [t.reference, draft.note], left >= 0 && [t.pay.left, money(left)]),
+    draft.noteCut && notice("info", t.pay.noteCut),
     form({ fields: progress, label, style, submit }),
   ];
 }

@@ -3,11 +3,11 @@
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { facts, field, link, list, notice } from "../../common/widgets.js";
+import { facts, link, list, notice } from "../../common/widgets.js";
 import { readyToChime } from "../chime.js";
 import { day, decimalMark, midnight, money, time } from "../format.js";
 import { t } from "../language.js";
-import { amountField, codeCard, failure, form, paymentRow } from "../parts.js";
+import { amountField, codeCard, failure, form, noteField, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { present } from "../shell.js";
 import { change, changeAtOnce, follow, state } from "../state.js";
@@ -23,8 +23,6 @@ const spanOf = (daysAgo) => ({ from: midnight(-daysAgo), to: midnight(1 - daysAg
 
 const takingsOf = (daysAgo) => call("takings", spanOf(daysAgo));
 
-const noteField = (hint) => field("note", t.pay.note, { maxlength: 60, hint });
-
 export function getPaid(_, signal) {
   async function submit(typed) {
     readyToChime();
@@ -32,7 +30,7 @@ export function getPaid(_, signal) {
   }
   // The pad stands in for the phone's keyboard, which would cover the button.
   const amount = amountField(t.amount, { autofocus: true, inputmode: "none" });
-  const sale = form({ fields: [amount, pad(amount.querySelector("input")), noteField(t.till.noteStays)], label: t.till.show, submit });
+  const sale = form({ fields: [amount, pad(amount.querySelector("input")), noteField({ sale: true }, { hint: t.till.noteStays })], label: t.till.show, submit });
   sale.classList.add("tight", "till");
   return {
     title: t.till.title,
@@ -69,7 +67,7 @@ function pad(input) {
 
 export function standing() {
   const submit = async (typed) => present(printed, { ...(await change("request", { ...typed, standing: true })), note: typed.note });
-  const fields = [amountField(t.amount, { autofocus: true, hint: t.till.anyAmount }), noteField()];
+  const fields = [amountField(t.amount, { autofocus: true, hint: t.till.anyAmount }), noteField({ printed: true })];
   return { title: t.till.standing, back: "getPaid", body: [h("p", {}, t.till.standingHint), form({ fields, label: t.next, submit })] };
 }
 

@@ -1,0 +1,22 @@
+# Longer notes, and smaller entries
+
+## Long notes
+
+A reference has 32 bytes, which is ten letters of Hindi or Thai ([bug 1360](bugs/1360-notes-were-counted-in-bytes.md)). Our first guess was that the entry's extension could take the rest.
+It cannot: release 1.0.0 checks, as it decodes, that the reference and the extension have 48 bytes between them. Its till would call a longer receipt garbled, after the payer had been charged.
+
+| Option | Room | |
+|---|---|---|
+| A longer reference | any | An old till turns the receipt away. |
+| UTF-8 in the extension | 15 letters of Hindi | Too little. |
+| A hash in the entry, and the text beside it: after the sealed tail, after the segment, and in a new part of each line | any | Not built. A tail of 500 such notes passes the 44 KiB that an old till reads, so a hand-in would confirm entries without their notes. It also changes four formats and the index. |
+| SCSU, Unicode's standard compression | about as below | Another client would need far more code to read it, for a gain only in Japanese. |
+| **One byte for each letter of one alphabet, or else UTF-16** | 45 letters, or 23 of Chinese, or 11 emoji | Chosen. No bound changes, and an old till keeps the receipt as pending, hands it in and settles it. |
+
+The till's number stays in the reference, although that costs a printed code's note up to 13 bytes. It decides which device may refund the payment, and an old device on the same account must agree with a new one.
+
+Nodes do not check that a long note decodes. If they did, an upgraded node would refuse a hand-in that an old one answers with `bad_tail`, and a mixed committee would split. So every value decodes, and what is not plain text is shown as U+FFFD.
+
+An old till's printed code may have a long note too. A payer that copied all of it would turn that till's good receipts into pending ones, so it does so only if the code says `rules=2`.
+
+What is left: an old device shows no note at all on such a payment, until it is upgraded.
