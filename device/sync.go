@@ -125,9 +125,10 @@ func (d *Device) offer(r protocol.Request) Offer {
 		r.Release = protocol.Release{Through: d.Released, Keep: d.log.end.Used - through.Used + max(0, d.Grant.left(d.log.end)), Stays: d.Grant.Request != 0}
 		r.Release.Copy = d.Life&copied != 0
 	}
-	segment, key := d.log.segment(d.Device, d.Confirmed, last), d.Key
+	sync, key := protocol.Sync{Segment: d.log.segment(d.Device, d.Confirmed, last), Request: r}, d.Key
+	sync.Packed = sync.Segment.Count > 0 && d.roster.Committee().Rules >= 2
 	return Offer{
-		Command: protocol.SignSync(d.Ledger, key[:], segment, through.Head, r),
+		Command: sync.Sign(d.Ledger, key[:], through.Head),
 		Through: last,
 		Fetches: r.Fetch > 0,
 		More:    last < d.log.end.Seq,

@@ -70,7 +70,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Handovers](handovers.md) | A certificate brings its handover, peers tell their news unasked, and new nodes prove themselves first. |
 | [Changing the bylaws](bylaws.md) | New rules, stewards, periods and secrets are all handovers. A plain order would have needed a second way to prove itself. |
 | [Room to grow](room-to-grow.md) | Tagged fields at the end of a result or an entry, with one way to say "you must understand this". A posting is a named transfer. |
-| [Longer notes, and smaller entries](smaller-entries.md) | A note takes one byte for each letter, within the 48 that an old till reads. |
+| [Longer notes, and smaller entries](smaller-entries.md) | A note takes one byte for each letter, within the 48 that an old till reads. A device packs the entries of a sync to under half their size. |
 | [Overload](overload.md) | Pace new connections, because handshakes starved the consensus. |
 | [One measure of load, and one queue](one-queue.md) | Let callers in as fast as requests finish, whatever the node is short of. In a rush, read only what cannot wait. |
 | [Refills really go first](refills-first.md) | Only commands may slow the door, since a node cannot tell what a caller in the kernel's queue wants. |

@@ -65,6 +65,8 @@ func Weight(raw []byte) int {
 // knows the command and one that does not must refuse it alike, or their ledgers would differ.
 var errLaterRules = Errorf(NewerVersion, "the ledger's rules do not have this yet; the stewards must first move it to a newer version")
 
+const packedSyncKind = 6
+
 func (m *Command) walk(c *codec.Codec, ledger Hash) {
 	walkHeader(c, ledger)
 	var kind uint8
@@ -73,9 +75,15 @@ func (m *Command) walk(c *codec.Codec, ledger Hash) {
 			kind = uint8(i + 1)
 		}
 	}
+	if m.Sync != nil && m.Sync.Packed {
+		kind = packedSyncKind
+	}
 	switch codec.Number(c, &kind); kind {
-	case 1:
-		ensure(&m.Sync).walk(c)
+	case 1, packedSyncKind:
+		if c.Reading() {
+			m.Sync = &Sync{Packed: kind == packedSyncKind}
+		}
+		m.Sync.walk(c)
 	case 2:
 		ensure(&m.HandIn).walk(c)
 	case 3:
@@ -259,6 +267,9 @@ var errForged = Errorf(BadSignature, "the device's signature is not valid")
 
 func (vr Verifier) verifySync(v *Verified) (err error) {
 	s := v.Sync
+	if s.Packed && vr.Rules < 2 {
+		return errLaterRules
+	}
 	v.Device, v.Key, v.Segment = s.Segment.Device, s.Key, &s.Segment
 	if v.Moves, v.Head, err = s.Segment.follow(vr.Rules); err != nil {
 		return err

@@ -121,13 +121,17 @@ func AppendEntry(b []byte, e *Entry, previous int64) []byte {
 }
 
 func (e *Entry) appendNote(b []byte) []byte {
-	b = append(binary.AppendUvarint(b, uint64(len(e.Ref))), e.Ref...)
+	b = appendText(b, e.Ref)
 	if b = binary.AppendUvarint(b, uint64(e.Refund.Device)); e.Refund.Device != 0 {
 		b = binary.AppendUvarint(b, e.Refund.Seq)
 	} else {
 		b = binary.AppendUvarint(b, uint64(e.GrantedAt))
 	}
-	return append(binary.AppendUvarint(b, uint64(len(e.Extension))), e.Extension...)
+	return appendText(b, string(e.Extension))
+}
+
+func appendText(b []byte, text string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
 }
 
 // peekNote reads a note into an entry that has none.

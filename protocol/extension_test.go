@@ -148,8 +148,9 @@ func TestTheLongestEntriesFitATailAndAnAccusation(t *testing.T) {
 		longest.Time = int64(i%2) << 40
 		log.Add(longest)
 	}
-	sync := log.Sync(5, log.Last(), Request{})
-	fixture.Must(DecodeCommand(coop.Ledger, Command{Accusation: &Accusation{sync, sync}}.Encode(coop.Ledger)))
+	for _, sync := range [][]byte{log.Sync(5, log.Last(), Request{}), log.PackedSync(5, log.Last(), Request{})} {
+		fixture.Must(DecodeCommand(coop.Ledger, Command{Accusation: &Accusation{sync, sync}}.Encode(coop.Ledger)))
+	}
 	payment := fixture.Must(SignPayment(coop.Roster, log.Key, log.Segment(5, 4+MaxTailEntries), longest, 4, 1))
 	fixture.Must(DecodeCommand(coop.Ledger, Command{HandIn: payment}.Encode(coop.Ledger)))
 }

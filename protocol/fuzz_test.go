@@ -40,8 +40,8 @@ func roundTrip[T interface{ Encode() []byte }](decode func([]byte) (T, error), u
 func FuzzCommand(f *testing.F) {
 	honest := goldenVectors(f)["sync"]
 	fuzz(f, func(b []byte) []byte {
-		alone, _ := coop.Verifier.Verify(b)
-		if batch := coop.Verifier.VerifyAll([][]byte{honest, b}); batch[0] == nil || (batch[1] == nil) != (alone == nil) {
+		alone, _ := version2().Verify(b)
+		if batch := version2().VerifyAll([][]byte{honest, b}); batch[0] == nil || (batch[1] == nil) != (alone == nil) {
 			panic("a command gets another verdict in a batch")
 		}
 		m, err := DecodeCommand(coop.Ledger, b)
@@ -49,7 +49,7 @@ func FuzzCommand(f *testing.F) {
 			return nil
 		}
 		return m.Encode(coop.Ledger)
-	}, "sync", "hand_in", "order", "accusation", "recall", "later_sync")
+	}, "sync", "hand_in", "order", "accusation", "recall", "later_sync", "packed_sync")
 }
 
 func FuzzCertificate(f *testing.F) {

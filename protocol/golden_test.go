@@ -131,6 +131,7 @@ func vectors(t testing.TB) map[string][]byte {
 		"later_confirmation": confirm(laterResult(), firstOutcome, 2).Encode(),
 		"later_sync":         laterLog(required).Sync(1, 5, Request{}),
 		"typed_sync":         typedLog().Sync(1, 4, Request{}),
+		"packed_sync":        shapesLog().PackedSync(1, 10, Request{}),
 		"framed_text":        []byte(framed), "frame_0": []byte(fountain.Frame(0)), "frame_9": []byte(fountain.Frame(9)),
 		"block": block.Encode(), "outcome_hash": outcomeHash[:],
 		"query": SignQuery(coop.Ledger, log.Key, q), "answer": answer,

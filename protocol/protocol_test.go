@@ -222,24 +222,11 @@ func TestAmountsAndAccountsAreShownAsOnPaper(t *testing.T) {
 	require.Error(t, new(ShortHash).UnmarshalText([]byte(strings.Repeat("x", 32))))
 }
 
-// syncOfPayments has entries as wallets make them: half are typed, and half answer a till's request.
-func syncOfPayments(count int) []byte {
-	log := &fixture.Log{Coop: coop, Device: 1, Key: fixture.Key("a")}
-	for i := range count {
-		e := fixture.Spend(AccountID(i*599), Amount(1+i%400))
-		if HashOf(fmt.Append(nil, i))[0]%2 == 0 {
-			e.GrantedAt = fixture.Founded
-		} else {
-			e.Ref = "till-12345-eKq3x9TbwB7K/2.50"
-		}
-		log.Add(e)
-	}
-	return log.Sync(1, uint64(count), Request{Number: 1})
-}
-
 func TestVerifyingAllocatesNothingForEachEntry(t *testing.T) {
-	raw := syncOfPayments(500)
-	require.Less(t, testing.AllocsPerRun(10, func() { fixture.Must(coop.Verifier.Verify(raw)) }), 50.0)
+	log := logOfPayments(500)
+	for _, raw := range [][]byte{log.Sync(1, 500, Request{Number: 1}), log.PackedSync(1, 500, Request{Number: 1})} {
+		require.Less(t, testing.AllocsPerRun(10, func() { fixture.Must(version2().Verify(raw)) }), 50.0)
+	}
 }
 
 func TestABlockSaysWhereItsCommandsAre(t *testing.T) {
@@ -257,11 +244,13 @@ func TestABlockSaysWhereItsCommandsAre(t *testing.T) {
 }
 
 func BenchmarkVerifySyncOf500(b *testing.B) {
-	raw := syncOfPayments(500)
-	for b.Loop() {
-		if _, err := coop.Verifier.Verify(raw); err != nil {
-			b.Fatal(err)
-		}
+	log := logOfPayments(500)
+	for name, raw := range map[string][]byte{"plain": log.Sync(1, 500, Request{Number: 1}), "packed": log.PackedSync(1, 500, Request{Number: 1})} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				fixture.Must(version2().Verify(raw))
+			}
+			b.ReportMetric(float64(len(raw))/500, "bytes/spend")
+		})
 	}
-	b.ReportMetric(float64(len(raw))/500, "bytes/spend")
 }

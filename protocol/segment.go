@@ -14,6 +14,7 @@ type Segment struct {
 	Prev   Hash   // the head before it
 	Count  int
 	Data   []byte // the entries, each written by AppendEntry
+	Packed []byte // the same as they came, if that was in a packed sync
 }
 
 // NewSegment encodes entries as a segment.
@@ -65,6 +66,8 @@ type Move struct {
 	Amount Amount
 }
 
+var errMoreEntries = Errorf(Malformed, "the segment holds more entries than it says")
+
 // follow checks every entry under a version of the rules, and returns their moves and the head after the last.
 func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
 	var e Entry
@@ -81,7 +84,7 @@ func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
 		moves, head = append(moves, Move{e.To, e.Refund.Seq != 0, e.Amount}), Chain(head, &e)
 	}
 	if len(b) > 0 {
-		return nil, head, Errorf(Malformed, "the segment holds more entries than it says")
+		return nil, head, errMoreEntries
 	}
 	return moves, head, nil
 }

@@ -84,20 +84,30 @@ type Sync struct {
 	Segment   Segment
 	Request   Request
 	Signature Signature
+	Packed    bool // its entries travel packed, which takes version 2 of the rules
 }
 
 // SignSync returns the encoded command. head is the head after the segment's
 // last entry.
 func SignSync(ledger Hash, key ed25519.PrivateKey, segment Segment, head Hash, request Request) []byte {
-	s := &Sync{Key: PublicKeyOf(key), Segment: segment, Request: request}
+	return (&Sync{Segment: segment, Request: request}).Sign(ledger, key, head)
+}
+
+// Sign is SignSync for one that may be Packed.
+func (s *Sync) Sign(ledger Hash, key ed25519.PrivateKey, head Hash) []byte {
+	s.Key = PublicKeyOf(key)
 	s.Signature = sign(key, s.message(ledger, head))
 	return Command{Sync: s}.Encode(ledger)
 }
 
 // message covers the entries through the head. It covers their place too, so
-// that no node can trim a segment and pass it off as the device's.
+// that no node can trim a segment and pass it off as the device's. Nor can it pack or unpack one.
 func (s *Sync) message(ledger, head Hash) []byte {
-	return purpose("sync").tagged(ledger, func(c *codec.Codec) {
+	use := purpose("sync")
+	if s.Packed {
+		use = "packed-sync"
+	}
+	return use.tagged(ledger, func(c *codec.Codec) {
 		s.Segment.walkPlace(c)
 		c.Fixed(head[:])
 		s.Request.walk(c)
@@ -105,8 +115,11 @@ func (s *Sync) message(ledger, head Hash) []byte {
 }
 
 func (s *Sync) walk(c *codec.Codec) {
-	c.Fixed(s.Key[:])
-	s.Segment.walk(c)
+	if c.Fixed(s.Key[:]); s.Packed {
+		s.Segment.walkPacked(c)
+	} else {
+		s.Segment.walk(c)
+	}
 	s.Request.walk(c)
 	c.Fixed(s.Signature[:])
 }

@@ -118,6 +118,9 @@ func answer(ctx context.Context, service Service, request wire.Request, caller W
 	switch request.Method {
 	case wire.Submit:
 		r.Result, err = service.Submit(ctx, request.Body)
+		if protocol.CodeOf(err) == protocol.NewerVersion && request.Epoch > service.Health().Epoch {
+			err = errBehind
+		}
 		placeOf(ctx).Earn(len(r.Result))
 		r.Handovers, r.Crowded = service.Handovers(request.Epoch), err == nil && service.Crowded()
 	case wire.Wait:
@@ -136,6 +139,9 @@ func answer(ctx context.Context, service Service, request wire.Request, caller W
 	}
 	return encode(r, err)
 }
+
+// errBehind takes the place of a refusal that a device would believe from f+1 nodes, though it was made under rules that have ended.
+var errBehind = protocol.Errorf(protocol.Unavailable, "this node has yet to reach the caller's epoch; try another")
 
 // encode sorts an error into a refusal or a failure of the call.
 func encode(r wire.Reply, err error) []byte {

@@ -22,6 +22,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/door"
 	"ferrowmere.coop/tallyline/internal/platform/pin"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // echo is a Service that gives back whatever reaches it.
@@ -83,6 +84,20 @@ func FuzzNoRequestCrashesTheServer(f *testing.F) {
 		}
 		_, _ = wire.ReadReply(bytes.NewReader(body)) // nor does any reply crash a device
 	})
+}
+
+// An outdated Service is in epoch 0, whose rules have no command that it is sent.
+type outdated struct{ echo }
+
+func (outdated) Submit(context.Context, []byte) ([]byte, error) { return nil, protocol.ErrNewer }
+
+func TestANodeThatIsBehindItsCallerDoesNotCallACommandTooNew(t *testing.T) {
+	conn, _ := net.Pipe()
+	ctx := context.WithValue(t.Context(), placeKey{}, door.ForDevices().Admit(conn))
+	for epoch, want := range []protocol.Code{protocol.NewerVersion, protocol.Unavailable} {
+		reply := answer(ctx, outdated{}, wire.Request{Method: wire.Submit, Epoch: uint32(epoch)}, nil)
+		require.Equal(t, want, fixture.Must(wire.ReadReply(bytes.NewReader(reply))).Refusal.Code)
+	}
 }
 
 func TestHTTP2IsNotSpoken(t *testing.T) {

@@ -64,7 +64,11 @@ func newStory(runLength uint64, ref string) *story {
 			log.Add(e)
 			s.spends++
 		}
-		commands := [][]byte{log.Sync(first, log.Last(), protocol.Request{Number: height, Demand: protocol.Demand{Need: 1}})}
+		sync := log.Sync
+		if height%2 == 0 {
+			sync = log.PackedSync
+		}
+		commands := [][]byte{sync(first, log.Last(), protocol.Request{Number: height, Demand: protocol.Demand{Need: 1}})}
 		if height == handover {
 			commands = slices.Insert(commands, 0, s.Order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: fixture.Committee(1, 4)}, expires))
 		}

@@ -116,9 +116,13 @@ func (b *block) prepare() {
 		p.accounts, bodies = p.appendItems(make([]protocol.AccountID, 0, p.Run.Count+2), bodies[:0])
 		p.bodies = bytes.Clone(bodies)
 		if data := p.Run.Data; len(data) >= longRun && p.Command < len(b.Commands) {
+			packed := p.Run.Packed != nil
+			if packed {
+				data = p.Run.Packed
+			}
 			// A hand-in's entries are sealed, and a segment that was confirmed in part may have been encoded again.
 			if at := bytes.Index(b.Commands[p.Command], data); at >= 0 {
-				p.Run.Data, p.part = nil, archive.Part{Height: b.Height, Offset: offsets()[p.Command] + at, Size: len(data), Checksum: disk.Checksum(data)}
+				p.Run.Data, p.packed, p.part = nil, packed, archive.Part{Height: b.Height, Offset: offsets()[p.Command] + at, Size: len(data), Checksum: disk.Checksum(data)}
 			}
 		}
 	}

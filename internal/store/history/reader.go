@@ -105,6 +105,8 @@ func (r *reader) posting(number uint64) protocol.Posting {
 	if p.part.Size > 0 && r.err == nil {
 		if p.Run.Data, r.err = r.x.archive.ReadPart(p.part); r.err != nil && r.err != archive.ErrOtherPart {
 			r.err = archiveError{r.err}
+		} else if r.err == nil && p.packed {
+			p.Run.Data, r.err = protocol.UnpackEntries(p.Run.Data, p.Run.Count)
 		}
 	}
 	return p.Posting

@@ -28,6 +28,7 @@ type row struct {
 	protocol.Posting
 	granted protocol.Time // the first GrantedAt among the run's entries, which most of the others repeat
 	part    archive.Part  // where Run.Data is, unless the size is 0 and the row has it
+	packed  bool          // the part has it packed
 }
 
 func (p *row) walk(c *codec.Codec) {
@@ -36,6 +37,7 @@ func (p *row) walk(c *codec.Codec) {
 		codec.Number(c, &p.part.Height)
 		codec.Number(c, &p.part.Offset)
 		codec.Number(c, &p.part.Checksum)
+		c.Flag(&p.packed)
 	}
 }
 
