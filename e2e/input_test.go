@@ -40,7 +40,7 @@ func TestBadInputGetsANamedErrorAndChangesNothing(t *testing.T) {
 		{"bad_amount", "pay --device phone " + shop + " 184467440737095516.16"},
 		{"over_grant", "pay --device phone " + shop + " 100.01"},
 		{"bad_account_number", "pay --device phone " + mistyped + " 1"},
-		{"too_large", "pay --device phone " + shop + " 1 --ref " + strings.Repeat("x", 33)},
+		{"too_large", "pay --device phone " + shop + " 1 --ref " + strings.Repeat("x", 47)},
 		{"bad_invoice", "pay --device phone payto://iban/DE75512108001245126199 1"},
 		{"wrong_ledger", "pay --device phone payto://tallyline/" + shop + "?ledger=00000000 1"},
 		{"no_device", "pay --device nowhere " + shop + " 1"},

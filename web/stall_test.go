@@ -134,3 +134,21 @@ func TestLong_TermsOfZeroTakeNothingUnconfirmed(t *testing.T) {
 	stall.paste(fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 1})).Receipt)
 	stall.See("beyond what you allow")
 }
+
+func TestLong_ANotesFieldCountsDownInAnyScript(t *testing.T) {
+	c := up(t)
+	ada, shop := readyMember(t, c, "Ada Thorne", 20_00), c.OpenAccount("Shop", 0).Account
+	ada.Press("Pay", "Type an account number")
+	ada.Type("Account number", shop.String())
+	ada.Type("Amount", "1")
+	ada.Type("What is it for", strings.Repeat("ж", 48))
+	ada.See("The note is 3 letters too long.")
+	ada.Inspect("note-too-long")
+	ada.Type("What is it for", strings.Repeat("ж", 45))
+	ada.See("The note is full.")
+	ada.Press("Continue")
+	ada.See("Check and pay", strings.Repeat("ж", 45))
+	ada.Inspect("longest-note")
+	ada.Press("Pay 1.00")
+	ada.See("Let them scan this receipt")
+}
