@@ -42,7 +42,7 @@ func (d *Device) PayBatch(name string, bills []Bill) (Batch, error) {
 		var digest protocol.Hash
 		for i, bill := range bills {
 			e := bill.entry(0)
-			if err := d.checkEntry(&e); err != nil {
+			if err := d.checkEntry(&e, bill.Ref); err != nil {
 				return b, &BadRow{i, err}
 			} else if bill.Single || bill.Refund != (protocol.SpendID{}) {
 				return b, &BadRow{i, protocol.Errorf(protocol.Malformed, "a request or a refund must be paid by itself")}
