@@ -112,6 +112,13 @@ func (d *Device) NeedsName() (bool, error) {
 	})
 }
 
+// dropFormerName forgets a card that has another name than the account, so that the device fetches a new one.
+func (d *Device) dropFormerName(name string) {
+	if card, err := protocol.DecodeNameCard(d.ownStall().card); err == nil && card.Name != name {
+		d.editStall(func(s *stall) { s.card = nil })
+	}
+}
+
 // KeepName keeps the card that the device's requests carry.
 func (d *Device) KeepName(card *protocol.NameCard) error {
 	return d.do(func() error {

@@ -46,6 +46,7 @@ func (d *Device) Keep(view *protocol.AccountView, work func(*sales.Table)) error
 func (d *Device) keep(view *protocol.AccountView, work func(*sales.Table)) error {
 	if view != nil {
 		d.keepTurns(view)
+		d.dropFormerName(view.Name)
 	}
 	var recorded uint64
 	err := d.edit(func(t *sales.Table) error {

@@ -32,6 +32,7 @@ func (h *history) play() {
 	h.rush(shop)
 	h.cooperative()
 	h.inbox()
+	h.moveIn()
 	h.vacantNumbers()
 	h.checkpoint()
 	h.payments(shop) // for a node to replay after the checkpoint
@@ -244,6 +245,16 @@ func (h *history) advances(shop p.AccountID) {
 	m.phones[0].sync(p.Held, 10_00)
 	m.phones[0].release(0)
 	n.phones[0].release(0)
+}
+
+// moveIn brings two balances in two parts, the credit first.
+func (h *history) moveIn() {
+	members := []p.Opening{{Name: "Uper Farm", MemberNo: "1", Balance: 5_00}, {Name: "Lower Farm", MemberNo: "2", Limit: 9_00, Balance: -5_00}}
+	books := p.BooksOf(members)
+	upper := h.order(p.OK, p.Action{Kind: p.MoveIn, Books: books, Openings: members[:1]}).Account
+	h.order(p.Unbalanced, p.Action{Kind: p.MoveIn, Books: books, First: 1, Openings: members[:1]})
+	h.order(p.OK, p.Action{Kind: p.MoveIn, Books: books, First: 1, Openings: members[1:]})
+	h.order(p.OK, p.Action{Kind: p.RenameAccount, Account: upper, Name: "Upper Farm"})
 }
 
 // vacantNumbers has an accepted loss skip numbers, and gives an account and a device theirs back.

@@ -22,6 +22,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [A sync as one exchange](one-exchange.md) | The exchange plans requests and applies answers, and has no network or clock of its own. |
 | [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, and a bill's reference says what is due. A release ended with its claim window, which [lost payments](bugs/420-late-spend-never-paid.md). |
 | [Dues](dues.md) | Dues fall due as two running sums, and are collected at a sync or by a slow round. Closing is a suspension with no limit. |
+| [Moving in](moving-in.md) | Debts are entered at once and held by the cooperative's account. Credits follow when the last part shows that all add up. |
 | [Caps](caps.md) | Escrow and the last day's spends together stay within the cap. |
 | [Receipts](receipts.md) | A receipt carries the payer's earlier entries, sealed, so that either side can settle it. |
 | [Names, and stopped devices](names.md) | The payer's name is signed as part of its grant, and the payee's by f+1 nodes. A till is told only of devices that were stopped since its last sync. |

@@ -46,6 +46,8 @@ const (
 	ChargePayer      ActionKind = "charge_payer"   // MakeGood, from the account of the device that paid
 	ReopenAccount    ActionKind = "reopen_account" // under a number that an accepted loss has left vacant
 	RegainDevice     ActionKind = "regain_device"  // likewise
+	MoveIn           ActionKind = "move_in"        // OpenAccounts, with balances and old numbers
+	RenameAccount    ActionKind = "rename_account"
 )
 
 // An ActionSpec describes one kind of action: its fields, who may order it, and its wording.
@@ -194,6 +196,11 @@ var ActionSpecs = []ActionSpec{{
 	Kind: ReopenAccount, Since: 2, fields: []field{accountField, nameField, amountField, keyField}, says: sayReopening,
 }, {
 	Kind: RegainDevice, Since: 2, fields: []field{accountField, deviceField, keyField, nameField, receiveOnlyField, standingField}, By: ByRecoveryKey, says: sayRegaining,
+}, {
+	Kind: MoveIn, Since: 2, fields: []field{booksField}, By: ByClerk, says: sayMoveIn, lists: listMoveIn,
+}, {
+	Kind: RenameAccount, Since: 2, fields: []field{accountField, nameField}, Button: "Correct the name",
+	says: func(a *Action) Sentence { return Sentence{"change the name of ", a.Account, " to ", quoted(a.Name)} },
 }}
 
 // Spec returns the kind's row of ActionSpecs, if it has one.
@@ -204,6 +211,9 @@ func (k ActionKind) Spec() (spec ActionSpec, known bool) {
 	}
 	return ActionSpecs[i], true
 }
+
+// Opens reports whether it opens the accounts in its Openings.
+func (k ActionKind) Opens() bool { return k == OpenAccounts || k == MoveIn }
 
 // MakesGood reports whether it pays a payee for a spend that was not paid.
 func (k ActionKind) MakesGood() bool { return k == MakeGood || k == ChargePayer }
@@ -250,8 +260,9 @@ type Action struct {
 	Displaced bool    `json:"displaced,omitzero"`
 	// Sale is the hash of its entry, if the order names that. A fork's other side is then not taken for it.
 	Sale ShortHash `json:"sale,omitzero"`
-	// First is the number, in the device's log, of the first spend to honour.
+	// First is the number, in the device's log, of the first spend to honour. Or it is how many rows of the Books come before the Openings.
 	First uint64 `json:"first,omitzero"`
+	Books Books  `json:"books,omitzero"`
 }
 
 // Identity returns a digest of all that the action asks for, and its name. If once is set, the ledger does one thing
@@ -271,7 +282,11 @@ func (a Action) Identity() (name, terms ShortHash, once bool) {
 	case MakeGood, ChargePayer:
 		a.Displaced = false
 		named, once = a, true
-	case OpenAccounts:
+	case OpenAccounts, MoveIn:
+		if a.Books != (Books{}) {
+			return a.Books.PartName(a.First), digest(a), true
+		}
+		named.Kind = OpenAccounts
 		for _, o := range a.Openings {
 			named.Openings, once = append(named.Openings, Opening{Recovery: o.Recovery}), once || o.Recovery != PublicKey{}
 		}
@@ -310,6 +325,9 @@ type Opening struct {
 	Devices  []Enrolment `json:"devices,omitzero"`
 	// Invited makes Recovery an invitation, which can only be accepted.
 	Invited bool `json:"invited,omitzero"`
+	// Only MoveIn has these.
+	MemberNo string `json:"member_no,omitzero"`
+	Balance  Amount `json:"balance,omitzero"`
 }
 
 // An Enrolment describes a device of a new account.

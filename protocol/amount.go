@@ -51,12 +51,12 @@ func ParseAmount(s string) (Amount, error) {
 	return Amount(units), nil
 }
 
-// ParseSignedAmount is ParseAmount for a balance or a change, which may begin with a sign.
+// ParseSignedAmount is ParseAmount for a balance or a change. Below zero it is -12.50, or as accountants write that: (12.50) or 12.50-.
 func ParseSignedAmount(s string) (Amount, error) {
 	s = strings.TrimSpace(s)
-	for _, minus := range []string{"-", "\u2212"} {
-		if rest, found := strings.CutPrefix(s, minus); found {
-			amount, err := ParseAmount(rest)
+	for _, minus := range [][2]string{{"-"}, {"\u2212"}, {"(", ")"}, {"", "-"}} {
+		if rest, found := strings.CutPrefix(s, minus[0]); found && strings.HasSuffix(rest, minus[1]) && len(rest) > len(minus[1]) {
+			amount, err := ParseAmount(strings.TrimSuffix(rest, minus[1]))
 			return -amount, err
 		}
 	}

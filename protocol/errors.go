@@ -82,6 +82,7 @@ const (
 	Repeated          Code = "repeated" // no refusal: it was done before, under the same name
 	NameUsed          Code = "name_used"
 	KeyContested      Code = "key_contested"
+	Unbalanced        Code = "unbalanced"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -129,6 +130,7 @@ var verdicts = []struct {
 		"a new one would pay, charge or open once more"},
 	{Malformed, "that is malformed: it cannot be read, or it names a block that there has not been"},
 	{KeyContested, "the stewards have lately tried to replace this account's recovery key, so for up to 30 days only they can; ask them"},
+	{Unbalanced, "the opening balances do not add up to zero, so this part of them was not taken"},
 }
 
 // Err explains a verdict of the ledger, or NewerVersion. It is nil for OK and Repeated.

@@ -102,7 +102,9 @@ func (k Clerk) Is(key PublicKey) bool { return key == k.Key && key != PublicKey{
 // Allow says why the clerk may not open all of these accounts, or returns nil.
 func (k Clerk) Allow(openings []Opening) error {
 	for _, o := range openings {
-		if o.Limit > k.Limit {
+		if o.Balance != 0 {
+			return Errorf(BeyondClerk, "only the stewards may bring in balances, and %q would get %s", o.Name, o.Balance)
+		} else if o.Limit > k.Limit {
 			return Errorf(BeyondClerk, "the clerk may give credit limits of up to %s, and %q would get %s", k.Limit, o.Name, o.Limit)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 // A NameCard proves an account's name to anyone, with no network. It is the answer to a QueryName: f+1 nodes have
-// signed it, so at least one honest node has, and a name never changes. It does not prove that whoever shows it
-// owns the account.
+// signed it, so at least one honest node has. It does not prove that whoever shows it owns the account, nor
+// that the stewards have not corrected the name since.
 type NameCard struct {
 	Name  string
 	Epoch uint32 // of the committee that signed
@@ -30,6 +30,9 @@ func (n *NameCard) walk(c *codec.Codec) {
 // Encode returns the card's bytes.
 func (n *NameCard) Encode() []byte { return encode(n.walk) }
 
+// DecodeNameCard reads a card without verifying it.
+func DecodeNameCard(card []byte) (*NameCard, error) { return decodeAs(card, (*NameCard).walk) }
+
 // nameMessage is what nodes sign for a QueryName. It leaves the query out, so that a card need not carry its hash.
 // It has the number of accepted losses, if any, since the same keys may have given the account another name before one.
 func nameMessage(ledger Hash, account AccountID, name string, losses uint32) AnswerMessage {
@@ -43,7 +46,7 @@ func nameMessage(ledger Hash, account AccountID, name string, losses uint32) Ans
 
 // AttestedName returns the name on an encoded card, if the card is valid for the account at the given time.
 func (r *Roster) AttestedName(account AccountID, card []byte, now Time) (name string, attested bool) {
-	n, err := decodeAs(card, (*NameCard).walk)
+	n, err := DecodeNameCard(card)
 	if err != nil || n.Epoch > r.Epoch() || n.Epoch < r.Epoch() && now > r.handovers[n.Epoch].Outcome.Time.Add(NameCardLife) {
 		return "", false
 	}
@@ -58,7 +61,7 @@ func (r *Roster) AttestedName(account AccountID, card []byte, now Time) (name st
 
 // IsLaterCard reports whether an encoded card claims to be from a committee that the roster has not reached.
 func (r *Roster) IsLaterCard(card []byte) bool {
-	n, err := decodeAs(card, (*NameCard).walk)
+	n, err := DecodeNameCard(card)
 	return err == nil && n.Epoch > r.Epoch()
 }
 

@@ -99,13 +99,14 @@ type Report struct {
 
 // A ReportRow is one account in a report.
 type ReportRow struct {
-	Account AccountID `json:"account"`
-	Name    string    `json:"name"`
-	Balance Amount    `json:"balance"`
-	Limit   Amount    `json:"limit"` // as it was set, even if debt still keeps it higher: a report can be edited into a file of limits
-	Amount  Amount    `json:"amount"`
-	Used    Time      `json:"used,omitzero"` // see AccountView.LastUsed
-	Closed  bool      `json:"closed,omitzero"`
+	Account  AccountID `json:"account"`
+	Name     string    `json:"name"`
+	MemberNo string    `json:"member_no,omitzero"`
+	Balance  Amount    `json:"balance"`
+	Limit    Amount    `json:"limit"` // as it was set, even if debt still keeps it higher: a report can be edited into a file of limits
+	Amount   Amount    `json:"amount"`
+	Used     Time      `json:"used,omitzero"` // see AccountView.LastUsed
+	Closed   bool      `json:"closed,omitzero"`
 }
 
 // A Month is what was confirmed in one month of UTC.

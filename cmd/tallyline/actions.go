@@ -27,6 +27,8 @@ var actionCommands = []actionCommand{
 		"Lift a pause", "A device may not do this, since it may be in a thief's hands."},
 	{protocol.SetLimit, "account", "limit --charter FILE --key FILE --account NUMBER AMOUNT", []argument{amountArgument},
 		"Set an account's credit limit (stewards)", "Its devices can still pay what they carry until they sync. A debt above the new limit stays owed."},
+	{protocol.RenameAccount, "account", "rename --charter FILE --key FILE ACCOUNT NAME", []argument{accountArgument, nameArgument},
+		"Correct an account's name (stewards)", "Its devices take the new name at their next sync. A code that was printed before keeps the old one."},
 	{protocol.SetAdvanceCap, "account", "advance-cap --charter FILE --key FILE --account NUMBER AMOUNT", []argument{amountArgument},
 		"Set the most that the cooperative may advance to an account (stewards)",
 		"Until this is set, it is the share of the credit limit that the charter names."},
@@ -136,6 +138,13 @@ func fill(a *protocol.Action, texts []string, arguments ...argument) error {
 func accountArgument(a *protocol.Action, text string) (err error) {
 	a.Account, err = protocol.ParseAccount(text)
 	return err
+}
+
+func nameArgument(a *protocol.Action, text string) error {
+	if a.Name = strings.TrimSpace(text); a.Name == "" {
+		return cli.Usagef("the account needs a name")
+	}
+	return nil
 }
 
 func payeeArgument(a *protocol.Action, text string) (err error) {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,9 +27,10 @@ import (
 
 // What an import keeps in its folder.
 const (
-	planName     = "plan.json"
-	ordersName   = "orders.json"
-	accountsName = "accounts.csv"
+	planName      = "plan.json"
+	ordersName    = "orders.json"
+	accountsName  = "accounts.csv"
+	namesakesName = "namesakes.csv"
 )
 
 func importCommand() *cobra.Command {
@@ -37,15 +39,19 @@ func importCommand() *cobra.Command {
 		Short: "Open many accounts from a CSV file (stewards)",
 		Long: `Open many accounts from a CSV file, whose first line names its columns:
 
-  name      the member's name
-  limit     the credit limit, like 500.00
-  recovery  optional: the public key of a recovery key that the member has made
-  devices   optional: up to five public keys from "tallyline device new"
+  name       the member's name
+  limit      the credit limit, like 500.00
+  balance    optional: the balance in the old books, like -120.00
+  member_no  optional: the member's number there, by which stewards can find the account
+  recovery   optional: the public key of a recovery key that the member has made
+  devices    optional: up to five public keys from "tallyline device new"
 
-It names any other columns, and leaves them out, but it refuses balances and a row of totals.
+It names any other columns, and leaves them out, but it refuses a row of totals.
 Semicolons or tabs may stand for commas. Every line is checked before any account is opened.
+The balances must add up to zero, and none may be beyond its limit.
 It stops to warn of names that are there twice, have an account, or wait in the inbox.
 The account numbers and new recovery keys are written to DIR/accounts.csv.
+With --invite it has invitations instead, and each member makes a key that you never see.
 
 If this is cut off, run it again: no account is opened twice.
 If more stewards must sign, add --propose, or have DIR/orders.json signed with
@@ -56,57 +62,70 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 	// --namesakes lets different members have one name. It is off since a repeated name may give one member a second account.
 	// Turn it on after checking each name that is listed. Its gain was not measured, and no journal entry discusses it.
 	namesakes := cmd.Flags().Bool("namesakes", false, "go on although names are repeated or have an account: they are different members")
+	// --invite keeps the members' recovery keys from the office. It is off since scripts read those keys from accounts.csv, and an
+	// invitation lasts only 30 days. Turn it on whenever members join by themselves. It has no gain to measure (journal/moving-in.md).
+	invite := cmd.Flags().Bool("invite", false, "give each member an invitation, which works once within 30 days, in place of a recovery key")
+	wallet := cmd.Flags().String("wallet", "", "with --invite: the wallet's `URL`, to write each invitation as a link")
 	return online(proposable(cmd), byStewards|byClerk, func(s *session, args []string) (cli.Result, error) {
-		job := &importJob{session: s, dir: *dir}
-		if err := job.read(args[0]); err != nil {
-			return nil, err
-		}
-		now, err := s.Recent(s.ctx)
-		if err == nil {
-			now, err = s.Resumed(s.ctx)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if job.list, err = job.list.Under(s.Roster().Committee().Rules); err != nil {
-			return nil, fmt.Errorf("%s: %w; nothing was imported", args[0], err)
-		}
-		if job.dir == "" {
-			job.dir = strings.TrimSuffix(args[0], filepath.Ext(args[0])) + ".import"
-		}
-		in, err := s.inbox()
-		if err != nil {
-			return nil, err
-		}
-		if err := job.setAsideIfVoid(in); err != nil {
-			return nil, err
-		}
-		resumed := job.has(planName)
-		if !resumed && !*namesakes {
-			if err := job.warnOfDuplicates(in, args[0]); err != nil {
-				return nil, err
+		job := &importJob{session: s, path: args[0], namesakes: *namesakes, invite: *invite}
+		job.dir = cmp.Or(*dir, strings.TrimSuffix(job.path, filepath.Ext(job.path))+".import")
+		if *wallet != "" {
+			if site, err := url.Parse(*wallet); !*invite || err != nil || site.Host == "" || strings.Contains(*wallet, "#") {
+				return nil, cli.Usagef("--wallet goes with --invite, and is an address like https://wallet.example.org/")
 			}
+			job.link = strings.TrimSuffix(*wallet, "/") + "/#invited/"
 		}
-		for drafts := 1; ; drafts++ {
-			s.watchdog.Stop() // making the keys takes a while, and is not the committee's doing
-			if err := job.prepare(args[0], now.Time); err != nil {
-				return nil, err
-			}
-			s.progressed()
-			proposal := in.Find(protocol.BatchOf(s.Roster().Ledger, job.file.orders))
-			if resumed && drafts == 1 && !*namesakes {
-				if err := job.warnOfNewAccounts(proposal, args[0]); err != nil {
-					return nil, err
-				}
-			}
-			result, err := job.carryOut(proposal)
-			if code := protocol.CodeOf(err); code != protocol.Superseded && code != protocol.OrderExpired || drafts == client.MaxDrafts {
-				return result, err
-			} else if err := job.draftAgain(now.Time); err != nil {
-				return nil, err
-			}
-		}
+		return job.run()
 	})
+}
+
+func (j *importJob) run() (cli.Result, error) {
+	if err := j.read(); err != nil {
+		return nil, err
+	}
+	now, err := j.Recent(j.ctx)
+	if err == nil {
+		now, err = j.Resumed(j.ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	in, err := j.inbox()
+	if err != nil {
+		return nil, err
+	}
+	if err := j.setAsideIfVoid(in); err != nil {
+		return nil, err
+	}
+	if err := j.fitList(); err != nil {
+		return nil, fmt.Errorf("%s: %w; nothing was imported", j.path, err)
+	}
+	resumed, err := j.list.Begun(j.ctx, j.reader())
+	if resumed = resumed || j.has(planName); err == nil && !resumed {
+		err = j.warnOfDuplicates(in)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for drafts := 1; ; drafts++ {
+		j.watchdog.Stop() // making the keys takes a while, and is not the committee's doing
+		if err := j.prepare(now.Time); err != nil {
+			return nil, err
+		}
+		j.progressed()
+		proposal := in.Find(protocol.BatchOf(j.Roster().Ledger, j.file.orders))
+		if resumed && drafts == 1 {
+			if err := j.warnOfNewAccounts(proposal); err != nil {
+				return nil, err
+			}
+		}
+		result, err := j.carryOut(proposal)
+		if code := protocol.CodeOf(err); code != protocol.Superseded && code != protocol.OrderExpired || drafts == client.MaxDrafts {
+			return result, err
+		} else if err := j.draftAgain(now.Time); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // draftAgain is for an import that has expired, or that a change of the stewards or the clerk has voided. It keeps the
@@ -185,12 +204,17 @@ type importPlan struct {
 	Expires   protocol.Time  `json:"expires"`
 	Seen      protocol.Point `json:"seen"`
 	Redrafted bool           `json:"redrafted,omitzero"`
+	Invite    bool           `json:"invite,omitzero"`
+	Numbered  bool           `json:"numbered,omitzero"` // it brings the old numbers, which under version 1 of the rules it could not
 }
 
 type importJob struct {
 	*session
 	steward.Import
-	dir    string
+	path, dir         string // of the file, and of the import's folder
+	namesakes, invite bool
+	link              string // what goes before an invitation
+
 	list   steward.MemberList
 	source protocol.Hash // of the file
 	plan   importPlan
@@ -202,79 +226,48 @@ func (j *importJob) has(name string) bool {
 	return err == nil
 }
 
-// warnOfNewAccounts is warnOfDuplicates for an import that has a plan. Weeks may have passed since that was made.
-func (j *importJob) warnOfNewAccounts(p *steward.Proposal, source string) error {
-	if p != nil && p.State == steward.Done {
-		return nil
-	}
-	found, err := j.file.orders.NamesakesLeft(j.ctx, j.Client, j.keys[0], j.progressed)
-	if err != nil || len(found) == 0 {
-		return err
-	}
-	printDuplicates(found)
-	return cli.Errorf("duplicates", "%s of %s may give a member a second account, so nothing more was sent; "+
-		"add --namesakes if they are different members, or else import those who have no account from a file of their own", counted(len(found), "line"), source)
-}
-
-// warnOfDuplicates stops a new import that may give members a second account.
-func (j *importJob) warnOfDuplicates(in steward.Inbox, source string) error {
-	found, err := in.Duplicates(j.ctx, j.reader(), j.list, j.progressed)
-	if err != nil {
-		return fmt.Errorf("%s: %w; nothing was imported", source, err)
-	} else if len(found) == 0 {
-		return nil
-	}
-	printDuplicates(found)
-	return cli.Errorf("duplicates", "%s of %s may give a member a second account, so nothing was imported; "+
-		"remove any duplicates, and add --namesakes if the rest are different members", counted(len(found), "line"), source)
-}
-
-func printDuplicates(found []steward.Duplicate) {
-	for _, d := range found {
-		if d.Line > 0 {
-			fmt.Fprintf(os.Stderr, "line %d: ", d.Line)
-		}
-		switch {
-		case d.Earlier > 0:
-			fmt.Fprintf(os.Stderr, "%s is on line %d too\n", d.Name, d.Earlier)
-		case d.Account != 0:
-			fmt.Fprintf(os.Stderr, "%s is the name of account %s\n", d.Name, d.Account)
-		default:
-			fmt.Fprintf(os.Stderr, "%s waits in proposal %s\n", d.Name, d.Proposal)
-		}
-	}
-}
-
-// read checks every line of the file, and says which of its columns are left out.
-func (j *importJob) read(source string) error {
-	file, err := os.ReadFile(source)
+// read checks every line of the file.
+func (j *importJob) read() error {
+	file, err := os.ReadFile(j.path)
 	if err != nil {
 		return err
 	}
+	j.watchdog.Stop()
+	defer j.progressed()
 	if j.list, err = steward.ParseMembers(file); err != nil {
-		return fmt.Errorf("%s: %w; nothing was imported", source, err)
+		return fmt.Errorf("%s: %w; nothing was imported", j.path, err)
 	}
 	j.source = protocol.HashOf(file)
+	return nil
+}
+
+// fitList checks the members against the ledger's rules and the clerk's terms, before there is a plan to leave behind. It says which columns are left out.
+func (j *importJob) fitList() (err error) {
+	if j.list, err = j.list.Under(j.Roster().Committee().Rules); err != nil {
+		return err
+	}
+	var plan importPlan
+	if getJSON(filepath.Join(j.dir, planName), &plan) == nil && !plan.Numbered {
+		j.list = j.list.WithoutNumbers()
+	}
 	for _, heading := range j.list.Unused {
 		fmt.Fprintf(os.Stderr, "The column %q is left out.\n", heading)
 	}
-	j.progressed()
+	if !j.has(planName) && j.clerk != nil {
+		return j.clerk.Allow(j.list.Members)
+	}
 	return nil
 }
 
 // prepare makes and signs the members' orders.
-func (j *importJob) prepare(source string, now protocol.Time) error {
-	members := j.list.Members
-	if !j.has(planName) && j.clerk != nil { // so that a refused file leaves no plan
-		if err := j.clerk.Allow(members); err != nil {
-			return fmt.Errorf("%s: %w; nothing was imported", source, err)
-		}
-	}
+func (j *importJob) prepare(now protocol.Time) error {
 	plan, err := j.loadPlan(j.source, now)
 	if err != nil {
 		return err
+	} else if j.invite && !plan.Invite {
+		return cli.Errorf("import_changed", "the import in %s began with recovery keys; finish it without --invite, or if it was never sent, start afresh with another --out", j.dir)
 	}
-	j.plan, j.Import = plan, steward.Import{Members: members, Seen: plan.Seen, Secret: steward.Secret(plan.Secret), Expires: plan.Expires}
+	j.plan, j.Import = plan, steward.Import{Members: j.list.Members, Seen: plan.Seen, Secret: steward.Secret(plan.Secret), Expires: plan.Expires, Invite: plan.Invite}
 	j.file = &orderFile{filepath.Join(j.dir, ordersName), j.Roster(), j.Orders()}
 	j.file.orders.Sign(plan.Ledger, j.keys...)
 
@@ -293,7 +286,7 @@ func (j *importJob) loadPlan(source protocol.Hash, now protocol.Time) (plan impo
 	path, ledger := filepath.Join(j.dir, planName), j.Roster().Ledger
 	text, err := keyfile.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		plan = importPlan{Ledger: ledger, Source: source, Seen: j.Point(), Expires: now.Add(protocol.PeriodOf(steward.ImportLife))}
+		plan = importPlan{Ledger: ledger, Source: source, Invite: j.invite, Numbered: j.list.HasNumbers(), Seen: j.Point(), Expires: now.Add(protocol.PeriodOf(steward.ImportLife))}
 		rand.Read(plan.Secret[:])
 		if text, err = json.Marshal(plan); err != nil {
 			return plan, err
@@ -316,32 +309,59 @@ func (j *importJob) submit() (cli.Result, error) {
 	opened, err := j.file.orders.Submit(j.ctx, j.Client, func(opened int, _ protocol.Result) {
 		_ = bar.Set(opened) // a bar that cannot be drawn is no reason to stop
 	})
-	if err != nil {
+	if protocol.CodeOf(err) == steward.AlreadyImported {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("stopped after %d of %d accounts; run the same command again to go on: %w", len(opened), len(j.Members), err)
 	}
 	return j.writeAccounts(opened)
 }
 
 func (j *importJob) writeAccounts(opened []protocol.AccountID) (cli.Result, error) {
-	result := imported{Accounts: len(opened), File: filepath.Join(j.dir, accountsName), Unused: j.list.Unused}
-	for _, member := range j.Members {
-		result.Devices += len(member.Devices)
+	if err := j.file.orders.AwaitCredits(j.ctx, j.Client, j.reader()); err != nil {
+		return nil, fmt.Errorf("the accounts are open, and the committee is still paying the balances above zero; run the same command again: %w", err)
+	}
+	result := imported{File: filepath.Join(j.dir, accountsName), Unused: j.list.Unused, Invited: j.Invite}
+	_, result.Credit = protocol.SumBalances(j.Members)
+	for i, account := range opened {
+		if account == protocol.Reserve {
+			result.Others++
+		} else {
+			result.Accounts, result.Devices = result.Accounts+1, result.Devices+len(j.Members[i].Devices)
+		}
+	}
+	column := "recovery_key"
+	if j.Invite {
+		column = "invitation"
 	}
 	var text bytes.Buffer
-	if err := j.WriteCSV(&text, opened, "recovery_key", ""); err != nil {
+	if err := j.WriteCSV(&text, opened, column, j.link); err != nil {
 		return nil, err
 	}
 	return result, keyfile.Replace(result.File, text.Bytes())
 }
 
 type imported struct {
-	Accounts int      `json:"accounts"`
-	Devices  int      `json:"devices"`
-	File     string   `json:"file"`
-	Unused   []string `json:"unused_columns,omitempty"`
+	Accounts int             `json:"accounts"`
+	Devices  int             `json:"devices"`
+	Credit   protocol.Amount `json:"credit,omitzero"`        // the sum of the balances above zero
+	Others   int             `json:"opened_before,omitzero"` // by another import of the same balances
+	Invited  bool            `json:"invited,omitzero"`
+	File     string          `json:"file"`
+	Unused   []string        `json:"unused_columns,omitempty"`
 }
 
 func (i imported) Text(w io.Writer) {
-	fmt.Fprintf(w, "Imported %s and %s. The numbers and recovery keys are in %s.\n", counted(i.Accounts, "account"), counted(i.Devices, "device"), i.File)
-	fmt.Fprintln(w, "Once the members have their keys, delete that folder, and do not import this file again.")
+	keys := "recovery keys"
+	if i.Invited {
+		keys = "invitations"
+	}
+	fmt.Fprintf(w, "Imported %s and %s. The numbers and %s are in %s.\n", counted(i.Accounts, "account"), counted(i.Devices, "device"), keys, i.File)
+	if i.Others > 0 {
+		fmt.Fprintf(w, "Another import of these balances had opened the other %s. If its keys are lost, use `tallyline account invite`.\n", counted(i.Others, "account"))
+	}
+	if i.Credit > 0 {
+		fmt.Fprintf(w, "The opening balances are in: %s above zero, and as much below.\n", i.Credit)
+	}
+	fmt.Fprintf(w, "Once the members have their %s, delete that folder, and do not import this file again.\n", keys)
 }

@@ -256,7 +256,7 @@ func withNamesakesFlag(cmd *cobra.Command, namesakes *bool) *cobra.Command {
 // checkNames stops orders that may give a member a second account, unless namesakes are allowed.
 // An import of one member looks like any other opening, so all are checked.
 func (s *session) checkNames(orders steward.Orders, keys []ed25519.PrivateKey, allowed bool) error {
-	if allowed || orders[0].Action.Kind != protocol.OpenAccounts {
+	if allowed || !orders[0].Action.Kind.Opens() {
 		return nil
 	} else if len(keys) == 0 {
 		return cli.Usagef("only a steward can check whether these members have accounts already; add --key, or --namesakes to open them unchecked")

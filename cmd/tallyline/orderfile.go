@@ -140,7 +140,7 @@ func (s orderSummary) Text(w io.Writer) {
 	case s.stale:
 	case s.Missing > 0:
 		fmt.Fprintf(w, "It lacks %s: pass the file on for `tallyline order sign`.\n", counted(s.Missing, "signature"))
-	case len(s.Actions) > 1 && s.orders[0].Action.Kind == protocol.OpenAccounts:
+	case len(s.Actions) > 1 && s.orders[0].Action.Kind.Opens():
 		fmt.Fprintln(w, "Enough have signed: put the file back, and run the import again.")
 	default:
 		fmt.Fprintf(w, "Enough have signed: it is ready for %s.\n", next)

@@ -50,6 +50,9 @@ func (o overview) Text(w io.Writer) {
 		line("  advanced", o.Advanced, "")
 		line("  free", o.ReserveFree, "")
 		line("Available to pay out", o.Funds, "")
+		if o.MovingIn > 0 {
+			line("Moving in", o.MovingIn, "held for an import that is not finished; run it again")
+		}
 		line("Dues owed", o.DuesOwed, "members pay "+o.Levy.Describe().String())
 	})
 }
@@ -63,7 +66,7 @@ type accountList struct {
 func listCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "list --charter FILE --key FILE [NAME... | NUMBER]",
-		Short: "Find accounts by number or parts of a name, or by holds or barred devices (stewards)",
+		Short: "Find accounts by number, old number or parts of a name, or by holds or barred devices (stewards)",
 		Args:  cobra.ArbitraryArgs,
 	}
 	held := cmd.Flags().Bool("held", false, "only accounts with a hold or an advance")
@@ -133,6 +136,9 @@ func dayOf(t protocol.Time) string {
 
 func marksOf(a protocol.AccountView) string {
 	var labels []string
+	if a.MemberNo != "" {
+		labels = append(labels, "old number "+a.MemberNo)
+	}
 	if a.Vacant {
 		labels = append(labels, "vacant")
 	} else if a.Closed {

@@ -94,7 +94,7 @@ func printStatement(w io.Writer, account protocol.AccountID, history lines) erro
 		if other == account {
 			other = line.To
 		}
-		text := fmt.Sprintf(format, when(time.Unix(line.Time, 0)), line.Kind, export.Change(account, line), accountName(other),
+		text := fmt.Sprintf(format, when(time.Unix(line.Time, 0)), strings.TrimSuffix(string(line.Kind), "_balance"), export.Change(account, line), accountName(other),
 			spendName(protocol.SpendID{Device: line.Device, Seq: line.Seq}), note(line.Ref, line.Refund))
 		fmt.Fprintln(w, strings.TrimRight(text, " "))
 	}

@@ -81,6 +81,8 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.ChargePayer:      {aMember, (*Ledger).makeGood},
 	protocol.ReopenAccount:    {theLedger, (*Ledger).reopenAccount},
 	protocol.RegainDevice:     {aMember, (*Ledger).regainDevice},
+	protocol.MoveIn:           {theLedger, (*Ledger).moveIn},
+	protocol.RenameAccount:    {aMember, always((*Ledger).rename)},
 }
 
 // always makes the effect of a change that cannot be refused.
@@ -127,7 +129,7 @@ func (l *Ledger) openAccounts(a allowedAction) protocol.Result {
 	l.limits = limits
 	result := protocol.Result{Account: l.accounts.len, Device: l.devices.len}
 	for _, o := range a.Openings {
-		id := l.addAccount(account{limit: o.Limit, setLimit: o.Limit, recovery: o.Recovery}, o.Name)
+		id := l.addAccount(account{limit: o.Limit, setLimit: o.Limit, recovery: o.Recovery}, labelOf(o.Name, o.MemberNo))
 		if o.Invited {
 			l.invite(id, a.byStewards)
 		}

@@ -40,6 +40,7 @@ const (
 	lossSetting
 	// resumedSetting is the first block after an accepted loss whose time is later than the loss's. See slowStart.
 	resumedSetting
+	nameSetting
 )
 
 // slowStart is how far a new chain's time may creep before it leaps to the clocks'. It creeps until its nodes have
@@ -132,6 +133,8 @@ func settingsOf(a *protocol.Action, by Signer) (cells []cell) {
 		}
 	case protocol.SetAdvanceCap:
 		return []cell{advanceCapSetting.of(account)}
+	case protocol.RenameAccount:
+		return []cell{nameSetting.of(account)}
 	case protocol.Suspend, protocol.Reinstate:
 		return []cell{standingSetting.of(account)}
 	case protocol.CloseAccount:
@@ -181,7 +184,7 @@ func restsOn(a *protocol.Action, by Signer) []cell {
 		return append(slices.DeleteFunc(cells, func(c cell) bool { return c == recovery }), stewardsSetting.of())
 	case by.Account != protocol.Reserve && by.Device == 0:
 		cells = append(cells, recovery)
-	case a.Kind == protocol.OpenAccounts:
+	case a.Kind.Opens():
 		cells = append(cells, clerkSetting.of())
 	}
 	return append(cells, by.cell())

@@ -90,6 +90,7 @@ func (s *state) walk(st *stream) {
 	walkList(st, &s.months, (*trade).walk)
 	walkList(st, &s.orders, (*doneOrder).walk)
 	s.walkInbox(st)
+	s.walkArrivals(st)
 }
 
 func (t *trade) walk(c *codec.Codec) {

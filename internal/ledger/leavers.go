@@ -40,7 +40,7 @@ func (l *Ledger) reinstate(order allowedAction) {
 // fundsOf is what the cooperative can pay out: its balance and what it has lent, as far as the reserve's limit
 // covers those loans. The limit is for advances only.
 func fundsOf(reserve *account, balance, lent protocol.Amount) protocol.Amount {
-	return max(0, balance+min(lent, reserve.setLimit))
+	return max(0, balance-reserve.escrow+min(lent, reserve.setLimit))
 }
 
 func (s *state) funds() protocol.Amount {

@@ -13,7 +13,7 @@
 //
 // Start with sync.go, which is a sync's whole way through the ledger. grant.go makes advances, policy.go
 // sizes grants and cap.go bounds them. order.go, cells.go and roll.go decide whether an order counts, and action.go carries it out.
-// dues.go and leavers.go have the cooperative's own money.
+// dues.go and leavers.go have the cooperative's own money, and movein.go the balances that it brings from older books.
 //
 // A Ledger has one writer. Admit and the methods that answer queries only read.
 package ledger
@@ -221,6 +221,7 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 		a.Block.TailKeys = append(a.Block.TailKeys, v.TailKeys...)
 		a.hashes = append(a.hashes, v.Hash)
 	}
+	l.payOpeningCredits()
 	l.countIdleness(passed, len(a.Block.Commands) == 0)
 	return idle
 }
@@ -326,6 +327,7 @@ func (s *state) fork() state {
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
 	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops, f.claims = s.stops.fork(), s.claims.fork()
+	f.arrivals = s.forkArrivals()
 	f.marks, f.rolls = s.marks.fork(), s.rolls.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
 	f.orders, f.months, f.inbox = slices.Clip(s.orders), slices.Clip(s.months), slices.Clip(s.inbox) // only ever appended to or replaced

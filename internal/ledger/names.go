@@ -1,13 +1,74 @@
 package ledger
 
-import "ferrowmere.coop/tallyline/protocol"
+import (
+	"strings"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// labelOf joins an account's name and its old number, so that one which has none takes no memory for it. No text has a zero byte.
+func labelOf(name, memberNo string) string {
+	if memberNo == "" {
+		return name
+	}
+	return name + "\x00" + memberNo
+}
+
+func splitLabel(label string) (name, memberNo string) {
+	name, memberNo, _ = strings.Cut(label, "\x00")
+	return name, memberNo
+}
+
+func (l *Ledger) nameOf(id protocol.AccountID) string {
+	name, _ := splitLabel(*l.accountNames.at(id))
+	return name
+}
+
+// label is the account's name and old number, which are empty if its number was then vacant.
+func (b *lookBack) label(id protocol.AccountID) (name, memberNo string) {
+	if b.vacantAccounts > 0 && b.account(id).isVacant() {
+		return "", ""
+	}
+	renamed := &b.ledger.past.renamed
+	for n := b.then.renamed + 1; n <= renamed.count; n++ { // Each took an order of the stewards, so they are few.
+		if former := renamed.item(n); former.account == id {
+			return splitLabel(former.label)
+		}
+	}
+	return splitLabel(*b.accountNames.at(id))
+}
+
+func (b *lookBack) name(id protocol.AccountID) string {
+	name, _ := b.label(id)
+	return name
+}
+
+// isFound reports whether an account has the words of a search in its name, or all of it as its old number.
+func (b *lookBack) isFound(id protocol.AccountID, search string, words []string) bool {
+	name, memberNo := b.label(id)
+	return strings.EqualFold(memberNo, search) || protocol.HasWords(name, words)
+}
+
+// A formerLabel is what an account was called before it was renamed.
+type formerLabel struct {
+	account protocol.AccountID
+	label   string
+}
+
+// rename leaves the account's origin as it is, so its devices still know it for theirs.
+func (l *Ledger) rename(a allowedAction) {
+	former := *l.accountNames.at(a.Account)
+	l.past.renamed.add(formerLabel{a.Account, former})
+	_, memberNo := splitLabel(former)
+	*l.accountNames.edit(a.Account) = labelOf(a.Name, memberNo)
+}
 
 // OwnName answers a QueryName.
 func (l *Ledger) OwnName(q *protocol.Query) (protocol.Names, error) {
 	if !l.hasAccount(q.Account) {
 		return nil, protocol.UnknownAccount.Err()
 	}
-	return protocol.Names{q.Account: q.Readable(*l.accountNames.at(q.Account))}, nil
+	return protocol.Names{q.Account: q.Readable(l.nameOf(q.Account))}, nil
 }
 
 // NameParties adds the name of the other account in each line of a view's statement. There is no directory: a
@@ -33,7 +94,7 @@ func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 
 // rowsOf is what an account counts for against maxPageRows. A long name counts as several rows.
 func rowsOf(v *protocol.AccountView) int {
-	rows := 1 + (len(v.Name)-1)/protocol.MaxNameBytes
+	rows := 1 + (len(v.Name)+len(v.MemberNo)-1)/protocol.MaxNameBytes
 	for i := range v.Devices {
 		rows += 1 + (len(v.Devices[i].Name)-1)/protocol.MaxNameBytes
 	}

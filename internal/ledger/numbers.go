@@ -80,14 +80,6 @@ func (s *state) usedFrom(first protocol.AccountID, row func(protocol.AccountID) 
 	}
 }
 
-// name is the account's, or empty if its number was then vacant.
-func (b *lookBack) name(id protocol.AccountID) string {
-	if b.vacantAccounts > 0 && b.account(id).isVacant() {
-		return ""
-	}
-	return *b.accountNames.at(id)
-}
-
 // reopenAccount opens an account under a vacant number, with whatever is held there.
 func (l *Ledger) reopenAccount(a allowedAction) protocol.Result {
 	switch {

@@ -209,7 +209,7 @@ func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
 		case may(protocol.ByRecoveryKey) && recovery, may(protocol.ByInvitation) && l.mayAccept(a, e.Key):
 			return Signer{Account: a.Account, generation: l.accounts.at(a.Account).generation}, true
 		case may(protocol.ByNamedSteward) && e.Key == a.Key && l.present().IsSteward(e.Key),
-			may(protocol.ByClerk) && l.clerk.Is(e.Key) && (l.clerk.Allow(a.Openings) == nil || l.wasDone(a)),
+			may(protocol.ByClerk) && l.clerk.Is(e.Key) && (l.clerk.Allow(a.Openings) == nil && a.Books == protocol.Books{} || l.wasDone(a)),
 			l.present().IsSteward(e.Key) && l.wasDone(a): // only to be told so
 			return Signer{officer: protocol.HashOf(e.Key[:]).ShortHash()}, true
 		case device == 0:

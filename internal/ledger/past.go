@@ -10,6 +10,7 @@ const (
 	pastBlocks   = 1 << 14
 	pastRows     = 1 << 17 // of accounts, and of devices
 	pastBalances = 1 << 22
+	pastRenamed  = 1 << 8
 )
 
 type past struct {
@@ -17,11 +18,13 @@ type past struct {
 	accounts versions[protocol.AccountID, account]
 	balances versions[protocol.AccountID, protocol.Amount]
 	devices  versions[protocol.DeviceID, device]
+	renamed  ring[formerLabel]
 }
 
 func newPast() past {
 	var p past
 	p.blocks.size, p.accounts.size, p.balances.size, p.devices.size = pastBlocks, pastRows, pastBalances, pastRows
+	p.renamed.size = pastRenamed
 	return p
 }
 
@@ -31,11 +34,11 @@ type blockStart struct {
 	accountCount protocol.AccountID
 	deviceCount  protocol.DeviceID
 	// How many versions of each kind had been saved.
-	accounts, balances, devices uint64
+	accounts, balances, devices, renamed uint64
 }
 
 func (p *past) now(s *state) blockStart {
-	return blockStart{s.totals, s.accounts.len, s.devices.len, p.accounts.count, p.balances.count, p.devices.count}
+	return blockStart{s.totals, s.accounts.len, s.devices.len, p.accounts.count, p.balances.count, p.devices.count, p.renamed.count}
 }
 
 func (p *past) begin(s *state) {
@@ -120,8 +123,8 @@ func (v *versions[I, T]) at(t *table[I, T], id I, count uint64, busy map[I]*T) *
 	return row
 }
 
-// editAccount, editDevice and credit are the only ways to change a row. Names have no versions, because they never
-// change once they are given. To change one, first give its table versions here, or honest nodes will differ about an earlier height.
+// editAccount, editDevice and credit are the only ways to change a row. An account's name changes only by rename,
+// and a device's never does. Otherwise honest nodes would differ about an earlier height.
 
 func (l *Ledger) editAccount(id protocol.AccountID) *account {
 	return l.past.accounts.edit(&l.accounts, id)
@@ -192,7 +195,7 @@ func (b *lookBack) moveTo(height uint64) error {
 		b.then = *p.blocks.item(p.blocks.count - behind + 1)
 	}
 	if b.then.height != height || !p.accounts.hasAllAfter(b.then.accounts) ||
-		!p.balances.hasAllAfter(b.then.balances) || !p.devices.hasAllAfter(b.then.devices) {
+		!p.balances.hasAllAfter(b.then.balances) || !p.devices.hasAllAfter(b.then.devices) || !p.renamed.hasAllAfter(b.then.renamed) {
 		return protocol.Errorf(protocol.StaleHeight, "height %d is too far back; ask again at a newer one", height)
 	}
 	b.totals, b.accounts.len, b.devices.len = b.then.totals, b.then.accountCount, b.then.deviceCount

@@ -134,7 +134,7 @@ func (b *lookBack) chosen(accounts []protocol.AccountID) (*protocol.Report, erro
 }
 
 func rowOf(v *protocol.AccountView, amount protocol.Amount) protocol.ReportRow {
-	return protocol.ReportRow{Account: v.Account, Name: v.Name, Balance: v.Balance, Limit: v.SetLimit, Amount: amount, Used: v.LastUsed(), Closed: v.Closed}
+	return protocol.ReportRow{Account: v.Account, Name: v.Name, MemberNo: v.MemberNo, Balance: v.Balance, Limit: v.SetLimit, Amount: amount, Used: v.LastUsed(), Closed: v.Closed}
 }
 
 func measureFor(q *protocol.Query) (func(*protocol.AccountView) (protocol.Amount, bool), error) {

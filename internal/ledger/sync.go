@@ -262,7 +262,7 @@ func (l *Ledger) grant(id protocol.DeviceID, request protocol.Request) {
 func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *protocol.Standing {
 	d := l.devices.at(id)
 	s := &protocol.Standing{
-		Device: id, Account: d.account, Key: d.key, Name: *l.accountNames.at(d.account),
+		Device: id, Account: d.account, Key: d.key, Name: l.nameOf(d.account),
 		Tip: d.tip, TipHead: protocol.ShortHead(d.head), Meter: d.used ^ d.mask(d.tip),
 		Allowance: d.escrow, Granted: d.granted, Expires: l.lastExpires(d), Lifetime: l.periodsOf(d).GrantLifetime,
 		Request: d.request, Keep: d.escrow, Accounts: l.accounts.len, Lost: d.lost, Origin: l.accounts.at(d.account).origin,

@@ -28,6 +28,9 @@ type Findings struct {
 	Time protocol.Time `json:"time"`
 	// Unopened counts the tails that the committee could not open. Only the secret can show that it was right.
 	Unopened int `json:"unopened"`
+	// OpeningDebts and OpeningCredits are the balances that came from older books. They differ while an import is not finished.
+	OpeningDebts   protocol.Amount `json:"opening_debts,omitzero"`
+	OpeningCredits protocol.Amount `json:"opening_credits,omitzero"`
 	// Indexed is how far the history index was there to be compared.
 	Indexed uint64        `json:"indexed"`
 	Outcome protocol.Hash `json:"outcome"` // the hash of the last, which vouches for all
@@ -82,6 +85,11 @@ func (a *auditor) block(applied *ledger.Applied) error {
 	for i := range applied.Postings {
 		a.postings.Add(&applied.Postings[i])
 		a.Spends += uint64(applied.Postings[i].Run.Count)
+		if p := &applied.Postings[i]; p.Kind == protocol.MovedByOpening && p.To == protocol.Reserve {
+			a.OpeningDebts += p.Amount
+		} else if p.Kind == protocol.MovedByOpening {
+			a.OpeningCredits += p.Amount
+		}
 	}
 	for _, tailKey := range applied.Block.TailKeys {
 		if tailKey == (protocol.TailKey{}) {

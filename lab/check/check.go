@@ -43,6 +43,7 @@ const (
 	Repayment
 	MonthlyDues
 	SalesDues
+	OpeningBalance
 )
 
 // A Posting is one step of the history.

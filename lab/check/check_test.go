@@ -2,6 +2,7 @@ package check
 
 import (
 	"errors"
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -138,6 +139,26 @@ func TestNoMoreDuesAreTakenThanFellDue(t *testing.T) {
 			if err != nil || (len(report.Broken) == 0) != (taken == c.most) {
 				t.Errorf("%s, and %d taken: %+v, %v", name, taken, report, err)
 			}
+		}
+	}
+}
+
+func TestOpeningBalancesComeOnceAndDebtsFirst(t *testing.T) {
+	const debtor, creditor = 90, 91
+	debt, credit := Posting{Kind: OpeningBalance, Height: 6, From: debtor, Amount: 5}, Posting{Kind: OpeningBalance, Height: 6, To: creditor, Amount: 5}
+	for want, postings := range map[string][]Posting{
+		"":                     {debt, credit},
+		"before all the debts": {credit, debt},
+		"not due":              {debt, debt, credit},
+		"never gets":           {debt},
+	} {
+		s := honestStory()
+		n, rec := s.nodes[0], s.record()
+		rec.Accounts = append(rec.Accounts, record.Account{ID: debtor, Limit: 10, Balance: -5}, record.Account{ID: creditor, Balance: 5})
+		n.history = append(n.history, postings...)
+		report, err := Run(t.Context(), rec, []Node{n})
+		if said := fmt.Sprint(report.Broken); err != nil || !strings.Contains(said, want) || strings.Contains(said, "opening balance") != (want != "") {
+			t.Errorf("want %q: %s, %v", want, said, err)
 		}
 	}
 }

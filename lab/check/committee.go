@@ -142,7 +142,7 @@ func unfold(from *protocol.Posting, yield func(*Posting)) {
 	p := &Posting{Height: from.Height, Time: from.Time, From: uint64(from.Account), Device: uint64(from.Run.Device)}
 	if from.Run.Device == 0 {
 		p.Kind = map[protocol.Movement]PostingKind{protocol.MovedByAdvance: Advance, protocol.MovedByRepayment: Repayment,
-			protocol.MovedByDues: MonthlyDues, protocol.MovedBySalesDues: SalesDues}[from.Kind]
+			protocol.MovedByDues: MonthlyDues, protocol.MovedBySalesDues: SalesDues, protocol.MovedByOpening: OpeningBalance}[from.Kind]
 		p.To, p.Amount = uint64(from.To), int64(from.Amount)
 		yield(p)
 	}

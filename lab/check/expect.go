@@ -18,6 +18,7 @@ const clockSlack = time.Second
 type expectation struct {
 	terms    record.Terms
 	limits   map[uint64]int64
+	opened   []record.Account
 	accounts int          // one more than the highest id
 	logs     []*deviceLog // by device id; nil if there is no such device
 	// standings are all the standings that devices were shown, by height.
@@ -86,7 +87,7 @@ type standing struct {
 }
 
 func expect(rec *record.Record, found *Findings) (*expectation, error) {
-	x := &expectation{terms: rec.Terms, limits: map[uint64]int64{0: rec.Terms.ReserveLimit}, accounts: 1, credited: map[uint64]lineSum{}, unlisted: map[uint64]bool{}}
+	x := &expectation{terms: rec.Terms, opened: rec.Accounts, limits: map[uint64]int64{0: rec.Terms.ReserveLimit}, accounts: 1, credited: map[uint64]lineSum{}, unlisted: map[uint64]bool{}}
 	for _, a := range rec.Accounts {
 		x.limits[a.ID] = a.Limit
 		x.accounts = max(x.accounts, int(a.ID)+1)

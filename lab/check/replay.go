@@ -31,6 +31,7 @@ type replay struct {
 	receiptEnds []receiptEnd // for each named receipt
 	notes       []notes      // for each reading
 	nextStop    int
+	debtsToCome int64 // of the opening balances
 	complete    bool
 }
 
@@ -40,6 +41,7 @@ type account struct {
 	carried        int64 // what its devices could still spend
 	advanced       int64
 	monthlyPaid    int64
+	opening        int64 // the balance that it moved in with, until that is posted
 	salesOwed      int64 // the most that it can owe on its sales, in ten-thousandths
 	devices        []uint64
 	run            record.Run // its postings, in order
@@ -70,6 +72,9 @@ func newReplay(node Node, x *expectation, found *Findings) *replay {
 	for id, limit := range x.limits {
 		r.accounts[id].opened, r.accounts[id].limit = true, limit
 	}
+	for _, a := range x.opened {
+		r.accounts[a.ID].opening, r.debtsToCome = a.Balance, r.debtsToCome+max(0, -a.Balance)
+	}
 	for id, log := range x.logs {
 		if log != nil {
 			r.accounts[log.account].devices = append(r.accounts[log.account].devices, uint64(id))
@@ -92,6 +97,7 @@ func (r *replay) run(ctx context.Context) {
 			}
 		}
 		r.checkLogs()
+		r.checkOpenings()
 		r.checkAccounts(reported)
 		err = r.checkStatements(ctx)
 	}
@@ -117,6 +123,8 @@ func (r *replay) post(p *Posting) {
 		r.postLoan(p)
 	case p.Kind == MonthlyDues || p.Kind == SalesDues:
 		r.postDues(p)
+	case p.Kind == OpeningBalance:
+		r.postOpening(p)
 	case p.Device >= uint64(len(r.devices)) || r.expected.logs[p.Device] == nil || r.expected.logs[p.Device].account != p.From:
 		r.broke(ExactlyOnce, "at height %d, account %d is charged by device %d, which is not its own", p.Height, p.From, p.Device)
 	default:

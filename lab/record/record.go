@@ -29,8 +29,9 @@ type Terms struct {
 
 // Account is an account as the stewards opened it.
 type Account struct {
-	ID    uint64
-	Limit int64
+	ID      uint64
+	Limit   int64
+	Balance int64 // that it moved in with
 }
 
 // Trace is all that one device did, in order.

@@ -99,7 +99,7 @@ func TestTheFullBurstFitsIn64MiB(t *testing.T) {
 			sync(&trace, 2, 500)
 		}
 		rec.Traces = append(rec.Traces, trace)
-		rec.Accounts = append(rec.Accounts[:i/3], Account{trace.Account, 1e6})
+		rec.Accounts = append(rec.Accounts[:i/3], Account{ID: trace.Account, Limit: 1e6})
 	}
 	var file bytes.Buffer
 	zipped := gzip.NewWriter(&file)

@@ -91,7 +91,10 @@ func (r *renderer) writeAccounts() error {
 		}
 		for i, row := range view.Balances.Rows {
 			account := q.Account + protocol.AccountID(i)
-			fmt.Fprintf(r.out, "account %s  ; name: %s\n", name(account), plain(row.Name))
+			if fmt.Fprintf(r.out, "account %s  ; name: %s", name(account), plain(row.Name)); row.MemberNo != "" {
+				fmt.Fprintf(r.out, ", member_no: %s", plain(row.MemberNo))
+			}
+			fmt.Fprintln(r.out)
 			if r.closing = append(r.closing, protocol.PastBalance{Account: account, Balance: row.Balance}); account != protocol.Reserve && !row.Vacant {
 				r.Accounts++
 			}

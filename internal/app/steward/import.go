@@ -48,10 +48,17 @@ type Import struct {
 	Invite bool
 }
 
+func (m Import) movesIn() bool {
+	return slices.ContainsFunc(m.Members, func(o protocol.Opening) bool { return o.MemberNo != "" || o.Balance != 0 })
+}
+
 // Orders returns the import's orders, unsigned.
 func (m Import) Orders() (orders Orders) {
 	const rest = 256 // of an opening with all its devices
-	first := 0
+	first, part := 0, protocol.Action{Kind: protocol.OpenAccounts, Books: protocol.BooksOf(m.Members)}
+	if m.movesIn() {
+		part.Kind = protocol.MoveIn
+	}
 	for openings := range chunks(m.Members, protocol.MaxOpenings, func(o *protocol.Opening) int { return len(o.Name) + rest }) {
 		openings = slices.Clone(openings)
 		for i := range openings {
@@ -60,11 +67,14 @@ func (m Import) Orders() (orders Orders) {
 				openings[i].Invited = m.Invite
 			}
 		}
+		if part.Openings = openings; part.Books != (protocol.Books{}) {
+			part.First = uint64(first)
+		}
 		orders = append(orders, &protocol.Order{
 			Nonce:   m.Secret.derive("nonce", first).ShortHash(),
 			Seen:    m.Seen,
 			Expires: m.Expires,
-			Action:  protocol.Action{Kind: protocol.OpenAccounts, Openings: openings},
+			Action:  part,
 		})
 		first += len(openings)
 	}
@@ -91,18 +101,26 @@ func chunks[T any](items []T, most int, size func(*T) int) iter.Seq[[]T] {
 // Submit has the orders carried out, and returns the accounts that they opened.
 // It goes one at a time, so that accounts are numbered as they were listed, and
 // after each tells progress how many are open.
+//
+// It passes over the parts of some books that another import has brought, and gives Reserve for their accounts.
+// Otherwise the loss of an import's folder would leave its debts in, and its credits unpaid, for ever.
 func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func(opened int, last protocol.Result), steward ...ed25519.PrivateKey) (opened []protocol.AccountID, err error) {
+	passed := 0
 	for _, order := range orders {
 		confirmation, err := c.SubmitOrder(ctx, order, steward...)
-		if err != nil {
+		if protocol.CodeOf(err) == protocol.NameUsed && order.Action.Books != (protocol.Books{}) {
+			opened, passed = append(opened, make([]protocol.AccountID, len(order.Action.Openings))...), passed+1
+			continue
+		} else if err != nil {
 			return opened, err
 		}
-		if order.Action.Kind == protocol.OpenAccounts {
-			for i := range order.Action.Openings {
-				opened = append(opened, confirmation.Result.Account+protocol.AccountID(i))
-			}
+		for i := range order.Action.Openings {
+			opened = append(opened, confirmation.Result.Account+protocol.AccountID(i))
 		}
 		progress(len(opened), confirmation.Result)
+	}
+	if passed > 0 && passed == len(orders) {
+		return nil, protocol.Errorf(AlreadyImported, "another import has brought all these members and their balances, so nothing was opened")
 	}
 	return opened, nil
 }
@@ -110,7 +128,11 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 // WriteCSV lists the accounts that were opened. A recovery key that the import
 // made is written after prefix, which can turn it into a link.
 func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefix string) error {
-	rows := table.NewWriter(w, "name", "account", "limit", column)
+	headings := []string{"name", "account", "limit", column}
+	if m.movesIn() {
+		headings = append(headings, "member_no", "balance")
+	}
+	rows := table.NewWriter(w, headings...)
 	for row, account := range opened {
 		if account == protocol.Reserve {
 			continue
@@ -119,7 +141,7 @@ func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefi
 		if member.Recovery == (protocol.PublicKey{}) {
 			key = prefix + m.Secret.RecoveryKey(row, account).Text()
 		}
-		rows.Row(member.Name, account, member.Limit, key)
+		rows.Row([]any{member.Name, account, member.Limit, key, member.MemberNo, member.Balance}[:len(headings)]...)
 	}
 	return rows.Flush()
 }

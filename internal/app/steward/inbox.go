@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -237,7 +238,7 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 	}
 	key, ledger := keys[i], c.Roster().Ledger
 	id, action := protocol.BatchOf(ledger, orders), protocol.Action{Kind: protocol.Propose, Key: protocol.PublicKeyOf(key)}
-	if err := orders.checkRefs(); err != nil {
+	if err := cmp.Or(orders.checkRefs(), orders.checkBooks()); err != nil {
 		return nil, err
 	}
 	if err := orders.checkSeen(ctx, c); err != nil {

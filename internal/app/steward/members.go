@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +16,8 @@ import (
 var (
 	nameColumn    = table.Column{Name: "name", Also: []string{"member name", "full name", "account name", "nombre"}, Needed: true}
 	limitColumn   = table.Column{Name: "limit", Also: []string{"credit limit", "limite", "limite de credito"}, Needed: true, Amount: true}
+	balanceColumn = table.Column{Name: "balance", Also: []string{"opening balance", "closing balance", "current balance", "account balance", "bal", "saldo", "solde"}, Amount: true}
+	numberColumn  = table.Column{Name: "member no", Also: []string{"memberno", "member number", "member id", "membership no", "membership number", "old number", "numero de socio"}}
 	accountColumn = table.Column{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true}
 )
 
@@ -24,27 +27,37 @@ type MemberList struct {
 	Members []protocol.Opening
 	Unused  []string // the headings of the columns that an import leaves out
 	lines   []int    // of each member
+	numbers string   // the heading of the old numbers, if there is one
 }
 
 // ParseMembers reads a table of members.
 func ParseMembers(file []byte) (list MemberList, err error) {
-	rows, err := table.Open(file, nameColumn, limitColumn, table.Column{Name: "recovery"}, table.Column{Name: "devices"})
+	rows, err := table.Open(file, nameColumn, limitColumn, balanceColumn, numberColumn, table.Column{Name: "recovery"}, table.Column{Name: "devices"})
 	if err != nil {
 		return list, err
 	}
-	balances := balanceColumns(rows.Headings)
+	var balances []int // which would be left out
+	if rows.Heading(balanceColumn.Name) == "" {
+		balances = balanceColumns(rows.Headings)
+	}
+	numbered := map[string]int{}
 	err = rows.Each(func(row table.Row) error {
 		for _, at := range balances {
 			if balance, err := protocol.ParseSignedAmount(row.Cells[at]); row.Cells[at] != "" && (err != nil || balance != 0) {
-				return fmt.Errorf("the column %q has %q, but an import opens every account at 0.00; remove that column if you mean that", rows.Headings[at], row.Cells[at])
+				return fmt.Errorf("the column %q has %q, which may be a balance; call the column \"balance\" to bring it in, or remove it", rows.Headings[at], row.Cells[at])
 			}
 		}
 		member, err := parseMember(row.Cell)
+		if number := strings.ToLower(member.MemberNo); numbered[number] > 0 {
+			return fmt.Errorf("the member number %q is on line %d too", member.MemberNo, numbered[number])
+		} else if number != "" {
+			numbered[number] = row.Line
+		}
 		list.Members, list.lines = append(list.Members, member), append(list.lines, row.Line)
 		return err
 	})
 	if err == nil {
-		list.Unused, err = rows.Unused(), list.refuseTotals()
+		list.Unused, list.numbers, err = rows.Unused(), rows.Heading(numberColumn.Name), cmp.Or(list.refuseTotals(), list.checkBalances())
 	}
 	return list, err
 }
@@ -54,9 +67,28 @@ func (list MemberList) Under(rules int) (MemberList, error) {
 	for i, member := range list.Members {
 		if err := protocol.CheckName(member.Name, rules); err != nil {
 			return list, table.Refuse(list.lines[i], "%v", err)
+		} else if member.Balance != 0 && rules < 2 {
+			return list, table.Refuse(list.lines[i], "a balance needs version 2 of the ledger's rules; have the stewards run `tallyline rules change --to 2`")
 		}
 	}
+	if rules < 2 {
+		return list.WithoutNumbers(), nil
+	}
 	return list, nil
+}
+
+// HasNumbers reports whether the list brings the members' old numbers.
+func (list MemberList) HasNumbers() bool { return list.numbers != "" }
+
+// WithoutNumbers leaves out the column of old numbers.
+func (list MemberList) WithoutNumbers() MemberList {
+	if list.HasNumbers() {
+		list.Members, list.Unused, list.numbers = slices.Clone(list.Members), append([]string{list.numbers}, list.Unused...), ""
+		for i := range list.Members {
+			list.Members[i].MemberNo = ""
+		}
+	}
+	return list
 }
 
 func balanceColumns(headings []string) (places []int) {
@@ -102,6 +134,13 @@ func parseMember(cell func(column string) string) (member protocol.Opening, err 
 	}
 	if member.Limit, err = protocol.ParseAmount(cell("limit")); err != nil {
 		return member, fmt.Errorf("the limit %w", err)
+	}
+	if member.Balance, err = protocol.ParseSignedAmount(cmp.Or(cell(balanceColumn.Name), "0")); err != nil {
+		return member, fmt.Errorf("the balance %w", err)
+	}
+	if member.MemberNo = cell(numberColumn.Name); len(member.MemberNo) > protocol.MaxMemberNoBytes ||
+		protocol.CheckShortName(member.MemberNo) != nil || strings.ContainsRune(member.MemberNo, unicode.ReplacementChar) {
+		return member, fmt.Errorf("the member number %.40q is not plain text of up to %d bytes", member.MemberNo, protocol.MaxMemberNoBytes)
 	}
 	if key := cell("recovery"); key != "" {
 		if err := member.Recovery.UnmarshalText([]byte(key)); err != nil {

@@ -8,13 +8,18 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func TestAnImportLosesNoBalanceAndOpensNoTotal(t *testing.T) {
 	const two = "name,limit\nUpper,500\nLower,250\n"
 	for file, want := range map[string]string{
-		"name,balance,limit\nUpper,0,500\nLower,-120.00,500": `line 3: the column "balance" has "-120.00"`,
-		"name,limit,Opening Balance\nUpper,500,(12.00)":      `line 2: the column "Opening Balance"`,
+		"name,balance,limit\nUpper,0,500\nLower,-120.00,500": "the balances add up to -120.00",
+		"name,limit,Opening Balance\nUpper,500,(12.00)":      "the balances add up to -12.00",
+		"name,limit,Balance in May\nUpper,500,12.00":         `line 2: the column "Balance in May" has "12.00"`,
+		"name,balance,limit\nUpper,9,0\nLower,9-,8.99":       "line 3: Lower has a balance of -9.00, beyond the limit of 8.99",
+		"name,balance,limit\nUpper,lots,0":                   `line 2: the balance "lots" is not an amount`,
+		"name,limit,Member No.\nUpper,1,a7\nLower,2,A7":      `line 3: the member number "A7" is on line 2 too`,
 		two + "Total,750":              `line 4: "Total", with 750.00, looks like a total`,
 		two + "GRAND TOTAL:,9\nMill,5": "line 4",
 		two + "All members,750":        "line 4",
@@ -27,7 +32,20 @@ func TestAnImportLosesNoBalanceAndOpensNoTotal(t *testing.T) {
 		require.Len(t, fixture.Must(steward.ParseMembers([]byte(two+member))).Members, 3)
 	}
 	list := fixture.Must(steward.ParseMembers([]byte("member_no,name,balance,limit,\nOLD1,Upper,0.00,500,\nOLD2,Lower,,5,")))
-	require.Equal(t, []string{"member_no", "balance"}, list.Unused)
+	require.Empty(t, list.Unused)
+	require.Equal(t, []string{"member_no"}, fixture.Must(list.Under(1)).Unused)
+	_, err := fixture.Must(steward.ParseMembers([]byte("name,balance,limit\nUpper,5,0\nLower,-5,5"))).Under(1)
+	require.ErrorContains(t, err, "line 2: a balance needs version 2")
+}
+
+func TestAStewardSignsOnlyAllThePartsOfBalancesThatAddUp(t *testing.T) {
+	members := make([]protocol.Opening, 2*protocol.MaxOpenings+1)
+	members[0], members[1] = protocol.Opening{Limit: 5, Balance: -5}, protocol.Opening{Balance: 5}
+	whole := steward.Import{Members: members}.Orders()
+	require.NoError(t, whole.Check(protocol.Hash{}))
+	for _, orders := range []steward.Orders{whole[:2], whole[1:], {whole[0], whole[2], whole[1]}, steward.Import{Members: members[1:]}.Orders()} {
+		require.Equal(t, protocol.Unbalanced, protocol.CodeOf(orders.Check(protocol.Hash{})))
+	}
 }
 
 func BenchmarkReadingAWholeCooperative(b *testing.B) {

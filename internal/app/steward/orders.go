@@ -4,6 +4,7 @@ package steward
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -188,7 +189,7 @@ func (orders Orders) belongTogether() bool {
 	all := func(kind protocol.ActionKind) bool {
 		return !slices.ContainsFunc(orders, func(o *protocol.Order) bool { return o.Action.Kind != kind })
 	}
-	return len(orders) == 1 || all(protocol.OpenAccounts) || all(protocol.SetLimits)
+	return len(orders) == 1 || all(protocol.OpenAccounts) || all(protocol.MoveIn) || all(protocol.SetLimits)
 }
 
 // Check refuses orders that no node would read, that have a bad signature or reference, or that do not belong together.
@@ -201,7 +202,7 @@ func (orders Orders) Check(ledger protocol.Hash) error {
 			return err
 		}
 	}
-	return orders.checkRefs()
+	return cmp.Or(orders.checkRefs(), orders.checkBooks())
 }
 
 // Sign adds the signatures of keys to every order.

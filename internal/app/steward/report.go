@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"iter"
-	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/client"
@@ -115,85 +114,23 @@ func (r Report) WriteCSV(w io.Writer) error {
 	return out.Flush()
 }
 
-// A Duplicate is a line of an import whose name an account, an earlier line or a waiting proposal has already.
-type Duplicate struct {
-	Line     int                `json:"line"`
-	Name     string             `json:"name"`
-	Account  protocol.AccountID `json:"account,omitzero"`
-	Earlier  int                `json:"earlier,omitzero"`
-	Proposal protocol.ShortHash `json:"proposal,omitzero"`
-}
-
-// Duplicates looks for them in a file of members. It calls progressed for each page of the ledger that it reads.
-func (in Inbox) Duplicates(ctx context.Context, reader client.Reader, list MemberList, progressed func()) ([]Duplicate, error) {
-	found, rest, lines, waiting := []Duplicate{}, []Duplicate(nil), map[string]int{}, in.waitingNames()
-	for i, member := range list.Members {
-		key := protocol.NameKey(member.Name)
-		row := Duplicate{Line: list.lines[i], Name: member.Name, Earlier: lines[key], Proposal: waiting[key]}
-		if lines[key] = cmp.Or(row.Earlier, row.Line); row.Earlier > 0 || row.Proposal != (protocol.ShortHash{}) {
-			found = append(found, row)
-		} else {
-			rest = append(rest, row)
-		}
-	}
-	open, err := withAccounts(ctx, reader, rest, progressed)
-	found = append(found, open...)
-	slices.SortFunc(found, func(a, b Duplicate) int { return a.Line - b.Line })
-	return found, err
-}
-
-// waitingNames maps the NameKey of each member whose account is waiting to be opened to its proposal.
-func (in Inbox) waitingNames() map[string]protocol.ShortHash {
-	names := map[string]protocol.ShortHash{}
-	for _, p := range in.Proposals {
-		if p.State != Waiting && p.State != Ready {
-			continue
-		}
-		for _, order := range p.pending {
-			for _, opening := range order.Action.Openings {
-				names[protocol.NameKey(opening.Name)] = p.ID
-			}
-		}
-	}
-	return names
-}
-
-// withAccounts returns the rows whose names have an account, with that account.
-func withAccounts(ctx context.Context, reader client.Reader, rows []Duplicate, progressed func()) (found []Duplicate, _ error) {
-	for some := range chunks(rows, protocol.MaxPage, func(row *Duplicate) int { return len(row.Name) + 2 }) {
-		q, accounts := protocol.Query{Report: protocol.Namesakes}, map[string]protocol.AccountID{}
-		for _, row := range some {
-			q.Names = append(q.Names, row.Name)
-		}
-		open, err := reader.Report(ctx, q, progressed)
-		if protocol.CodeOf(err) == protocol.NotAllowed {
-			break // the clerk may not read accounts, and so is warned only of names that the file repeats
-		} else if err != nil {
-			return nil, err
-		}
-		for _, row := range slices.Backward(open.Rows) {
-			accounts[protocol.NameKey(row.Name)] = row.Account
-		}
-		for _, row := range some {
-			if row.Account = accounts[protocol.NameKey(row.Name)]; row.Account != 0 {
-				found = append(found, row)
-			}
-		}
-	}
-	return found, nil
-}
-
-// Find yields the accounts that match a query, whose Search may also be an account's number.
+// Find yields the accounts that match a query, whose Search may also be an account's number. An old number may look like one.
 func Find(ctx context.Context, reader client.Reader, q protocol.Query) iter.Seq2[protocol.AccountView, error] {
 	id, err := protocol.ParseAccount(q.Search)
 	if err != nil {
 		return reader.Accounts(ctx, q)
 	}
 	return func(yield func(protocol.AccountView, error) bool) {
-		if account, err := reader.Account(ctx, id); err == nil {
-			yield(*account, nil)
-		} else if protocol.CodeOf(err) != protocol.UnknownAccount {
+		if account, err := reader.Account(ctx, id); err == nil && !yield(*account, nil) {
+			return
+		} else if err != nil && protocol.CodeOf(err) != protocol.UnknownAccount {
 			yield(protocol.AccountView{}, err)
+			return
+		}
+		for account, err := range reader.Accounts(ctx, q) {
+			if (err != nil || account.Account != id) && !yield(account, err) {
+				return
+			}
 		}
 	}
 }

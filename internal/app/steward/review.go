@@ -2,7 +2,6 @@ package steward
 
 import (
 	"context"
-	"crypto/ed25519"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
@@ -33,40 +32,4 @@ func (orders Orders) Accounts() (accounts []protocol.AccountID) {
 		accounts = append(append(accounts, order.Action.Accounts()...), order.Action.To)
 	}
 	return slices.DeleteFunc(accounts, func(id protocol.AccountID) bool { return id == protocol.Reserve })
-}
-
-// NamesakesLeft finds the accounts that already have a name which the orders would open one for. They may have been
-// opened since the orders were drafted. It passes over each order that has been carried out.
-func (orders Orders) NamesakesLeft(ctx context.Context, c *client.Client, key ed25519.PrivateKey, progressed func()) (left []Duplicate, _ error) {
-	for _, order := range orders {
-		var rows []Duplicate
-		for _, opening := range order.Action.Openings {
-			rows = append(rows, Duplicate{Name: opening.Name})
-		}
-		found, err := withAccounts(ctx, c.Reader(key), rows, progressed)
-		done := false
-		if len(found) > 0 && len(found) == len(rows) { // An order opens all of its accounts, or none.
-			done, err = wasDone(ctx, c, key, order.Action)
-			progressed()
-		}
-		if err != nil {
-			return nil, err
-		} else if !done {
-			left = append(left, found...)
-		}
-	}
-	return left, nil
-}
-
-// wasDone asks the ledger whether an action that has a name has been carried out. It sends an order that has long
-// expired, which can do nothing, and is still told if it is a repeat.
-func wasDone(ctx context.Context, c *client.Client, key ed25519.PrivateKey, action protocol.Action) (bool, error) {
-	probe := Draft(action, c.Newest().Time.Std()).After(c)
-	probe[0].Expires = 1
-	probe.Sign(c.Roster().Ledger, key)
-	_, err := c.SubmitOrder(ctx, probe[0])
-	if code := protocol.CodeOf(err); code == protocol.OrderExpired || code == protocol.NotAllowed { // One key of several may only repeat.
-		return false, nil
-	}
-	return err == nil, err
 }

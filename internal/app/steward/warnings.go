@@ -12,7 +12,7 @@ import (
 // Warnings is for a steward who is about to sign the orders.
 func (orders Orders) Warnings(ctx context.Context, reader client.Reader, roster *protocol.Roster) ([]protocol.Sentence, error) {
 	action := orders[0].Action // Only imports and lists of limits have more, and they have previews of their own.
-	if _, _, once := action.Identity(); once && action.Kind != protocol.OpenAccounts {
+	if _, _, once := action.Identity(); once && !action.Kind.Opens() {
 		return usedReference(ctx, reader, action)
 	}
 	return LeftOpen(ctx, reader, roster, action)

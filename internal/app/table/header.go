@@ -83,6 +83,9 @@ func (h *header) missing(columns []Column) (names []string) {
 	return names
 }
 
+// Heading returns what the file calls the Column with a name, or nothing if it lacks that column.
+func (t *Table) Heading(name string) string { return Row{Cells: t.Headings, table: t}.Cell(name) }
+
 // Unused returns the headings that name none of the columns.
 func (t *Table) Unused() []string {
 	unused := slices.Clone(t.Headings)

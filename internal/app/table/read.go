@@ -155,6 +155,6 @@ func isBlank(cells []string) bool {
 }
 
 func isAmount(cell string) bool {
-	_, err := protocol.ParseAmount(cell)
+	_, err := protocol.ParseSignedAmount(cell)
 	return err == nil
 }

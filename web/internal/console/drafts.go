@@ -122,6 +122,9 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 			return ref, protocol.Errorf(protocol.NotOwed, "give the number of the first payment that waits, like 12")
 		}
 	}
+	if wish.Kind == protocol.RenameAccount {
+		action.Name = name
+	}
 	if wish.Kind == protocol.AppointClerk {
 		action.Clerk, action.Clerk.Limit = wish.Clerk, action.Amount
 	}
@@ -181,6 +184,9 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 		p.Salt = p.Source // The clerk cannot look for names, so only the same keys keep a file from being opened twice.
 	}
 	entries, err := s.entries(ctx)
+	if err == nil {
+		list, err = list.Under(s.client.Roster().Committee().Rules)
+	}
 	if err != nil {
 		return Ref{}, err
 	}
@@ -192,7 +198,7 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 		if !void || e.own.Drafter != p.Drafter {
 			return Ref{e.ID}, nil
 		}
-		p.Salt = e.own.Salt // With the same recovery keys, what it has opened is not opened again.
+		p.Salt, list.Members = e.own.Salt, e.own.Members // With the same recovery keys, what it has opened is not opened again.
 		break
 	}
 	return s.open(ctx, p, list.Members)
@@ -220,7 +226,7 @@ func (s Steward) Take(_ context.Context, file File) (Ref, error) {
 	if err != nil {
 		return Ref{}, err
 	}
-	if len(orders) > maxImport/protocol.MaxOpenings {
+	if members := len(orders.Openings()); members > maxImport || members == 0 && len(orders) > maxImport/protocol.MaxOpenings {
 		return Ref{}, protocol.Errorf("long_import", "the console takes the orders for up to %d members at a time", maxImport)
 	}
 	if orders[0].Action.Kind == protocol.Recover {

@@ -78,7 +78,7 @@ func (s Steward) view(p entry) Paper {
 	view.Lost, view.NumbersAsOf, view.DeclinedBy = p.Orders.Lost(roster), p.Orders.NumbersAsOf(), p.DeclinedBy(roster)
 	view.Says = describe(roster, view.Actions)
 	first := view.Actions[0]
-	hasKeys := p.own != nil && p.own.Drafter != protocol.PublicKey{} && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
+	hasKeys := p.own != nil && p.own.Drafter != protocol.PublicKey{} && (first.Kind.Opens() || first.Kind == protocol.Invite)
 	view.Invites = hasKeys && p.own.Drafter == me
 	view.Removable = view.Invites || view.Kept && !hasKeys && slices.Contains([]steward.State{draft, gone, steward.Expired}, p.State)
 	switch {
@@ -100,9 +100,9 @@ type Phrase struct {
 }
 
 func describe(roster *protocol.Roster, actions []protocol.Action) (sentences [][]Phrase) {
-	opening := protocol.Action{Kind: protocol.OpenAccounts}
+	opening := protocol.Action{Kind: actions[0].Kind}
 	for _, action := range actions {
-		if action.Kind == protocol.OpenAccounts {
+		if action.Kind.Opens() {
 			opening.Openings = append(opening.Openings, action.Openings...)
 		} else {
 			sentences = append(sentences, phrases(roster.Describe(action)))

@@ -53,8 +53,18 @@ func (s Steward) CheckImport(ctx context.Context, file File) (found Warnings, er
 	if err == nil {
 		list, err = list.Under(s.client.Roster().Committee().Rules)
 	}
-	if err == nil {
-		found.Duplicates, err = in.Duplicates(ctx, s.reader(), list, func() {})
+	if err == nil && in.Clerk.Is(protocol.PublicKeyOf(s.key)) && protocol.BooksOf(list.Members) != (protocol.Books{}) {
+		err = in.Clerk.Allow(list.Members)
+	}
+	if err != nil {
+		return found, err
+	}
+	found.Unused = list.Unused
+	if begun, err := list.Begun(ctx, s.reader()); begun || err != nil { // The order's page warns of what is left.
+		return found, err
+	}
+	if found.Duplicates, err = in.Duplicates(ctx, s.reader(), list, func() {}); err == nil {
+		err = steward.RefuseCertain(found.Duplicates)
 	}
 	return found, err
 }

@@ -109,7 +109,7 @@ function deviceNames({ devices }) {
 
 export const accountsTable = (accounts) =>
   table([
-    [t.name, (a) => [accountLink(a.account, a.name || a.account), marks(a), deviceNames(a)]],
+    [t.name, (a) => [accountLink(a.account, a.name || a.account), marks(a), a.member_no && h("p.small.soft", {}, t.oldNumber(a.member_no)), deviceNames(a)]],
     [t.account, (a) => a.account, ".number"],
     [t.balance, (a) => money(a.balance), ".number"],
     [t.limit, limitCell, ".number"],

@@ -16,6 +16,8 @@ const words = {
   none: "—",
   account: "Account",
   name: "Name",
+  /** @param {string} number */
+  oldNumber: (number) => `Old number ${number}`,
   balance: "Balance",
   limit: "Credit limit",
   stillOut: (amount) => `${amount} more is still out`,
@@ -70,11 +72,14 @@ const words = {
     ordersWaiting: (count) => `${plural(count, "order")} not yet carried out`,
     barred: (count) => `${plural(count, "device")} barred for cheating`,
     noReserve: "How much may the cooperative lend? At zero, money on a device that is lost for good never comes back",
+    /** @param {string} amount */
+    movingIn: (amount) => `An import is not finished, and ${amount} waits to be paid to its members. Give its file again`,
     reserveLow: "Holds are larger than what the cooperative can still lend",
   },
 
   members: {
     search: "Name or account number",
+    searchHint: "A number from the old books works too.",
     find: "Find",
     more: "Show more",
     noMatch: "No member matches.",
@@ -91,12 +96,15 @@ const words = {
   },
 
   import: {
-    about: "Choose a CSV file whose first line names the columns “name” and “limit”. Every account opens at 0.00. Every line is checked before any account is opened.",
-    example: "name,limit\nAda Thorne,500.00\nFerrowmere Mill,2000.00",
+    about: "Choose a CSV file whose first line names the columns “name” and “limit”. To move in from older books, add “balance” and “member_no”. The balances must add up to zero. Every line is checked before any account is opened.",
+    example: "name,limit,balance,member_no\nAda Thorne,500.00,-75.00,17\nThe Mill,2000.00,75.00,18",
     choose: "Choose a CSV file",
     large: "For more than 2,000 members at a time, use “tallyline account import”.",
     duplicates: (count) => `${plural(count, "line")} may give a member a second account. Remove any duplicates from the file, and choose it again.`,
     line: "Line",
+    /** @param {string} count */
+    more: (count) => `And ${count} more like these.`,
+    showAll: "Show them all",
     sameAs: "Same name as",
     onLine: (line) => `Line ${line}`,
     inProposal: "A proposal that is waiting",
@@ -136,6 +144,7 @@ const words = {
     lowered: (amount) => `${amount} more than the limit is still out, from before it was lowered. That falls as the devices sync and give money back, and as the account is paid.`,
     suspended: "This account is suspended: its devices get no top-ups.",
     writeOffRef: "Name of this write-off",
+    newName: "Member's right name",
     paused: "This account's top-ups are paused, as a member may do after a theft.",
     devices: "Devices",
     deviceColumn: "Device",
@@ -171,7 +180,7 @@ const words = {
     with: "With",
     kinds: {
       spend: "Payment", advance: "Advance", repayment: "Advance paid back", bounce: "Returned", dues: "Monthly dues", sales_dues: "Dues on sales",
-      pay_out: "Paid by the stewards", write_off: "Written off", made_good: "Made good", recouped: "Paid after all, so returned",
+      pay_out: "Paid by the stewards", write_off: "Written off", made_good: "Made good", recouped: "Paid after all, so returned", opening_balance: "Opening balance",
     },
     change: "Make a change",
   },
@@ -360,6 +369,9 @@ const words = {
     name_used: () => "Something else has been done under that reference, so nothing has changed.",
     duplicates: (why) => `This was not sent: ${why}, and this page did not warn of that. Open the order again from Orders, and check the names that it lists.`,
     bad_csv: (why) => `The file cannot be used: ${why}.`,
+    already_imported: (why) => `The file cannot be used: ${why}.`,
+    unbalanced: (why) => `That cannot be ordered: ${why}.`,
+    newer_version: (why) => `That cannot be done yet: ${why}.`,
     long_books: () => "The books are too large for the console. Choose fewer days, or use “tallyline export”.",
     bad_export: (why) => `The check failed at ${why}.`,
     long_import: () => "That is too many members for the console. Use “tallyline account import”.",

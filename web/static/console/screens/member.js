@@ -3,8 +3,8 @@
 import { isCapPending, isCapped } from "../../common/cap.js";
 import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
-import { chip, field, notice, section } from "../../common/widgets.js";
-import { moment, money, reserveNumber } from "../format.js";
+import { chip, field, form, notice, section } from "../../common/widgets.js";
+import { explain, moment, money, reserveNumber } from "../format.js";
 import { action, amountForm, draft, empty, limitAndRest, statement, table, tiles } from "../parts.js";
 import { session } from "../shell.js";
 import { t } from "../strings.js";
@@ -18,6 +18,7 @@ export const member = (account) =>
 
 const body = (m) => [
   h("h2.member-name", {}, m.name),
+  m.member_no && h("p.soft", {}, t.oldNumber(m.member_no)),
   m.suspended && notice("bad", m.closed ? words.closed : words.suspended),
   m.dues_owed > m.free && notice("warn", words.arrears),
   m.paused && notice("warn", words.paused),
@@ -79,6 +80,10 @@ function changes(m) {
   const present = { set_limit: m.set_limit, set_advance_cap: m.advance_cap, write_off: Math.max(0, m.advanced - m.balance) };
   return session.actions.filter(({ kind, button }) => button && !pointless[kind]).map(({ kind, button, prompt }) => {
     const wish = { kind, account: m.account };
+    if (kind === "rename_account") {
+      const fields = [field("name", words.newName, { required: true, pattern: ".*\\S.*", value: m.name })];
+      return session.bylaws.rules >= 2 && h("div.card", {}, form({ fields, label: button, style: "", explain, submit: (filled) => draft({ ...wish, ...filled }) }));
+    }
     const more = kind === "write_off" ? [field("ref", words.writeOffRef, { required: true })] : [];
     return prompt ? h("div.card", {}, amountForm(wish, prompt, button, present[kind] ?? 0, ...more)) : action(button, () => draft(wish));
   });

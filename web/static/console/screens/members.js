@@ -23,7 +23,7 @@ export function members(search = "") {
   return {
     title: t.menu.members, tab: "members",
     tools: [link("limits", "", icon("pen"), t.members.limits), link("import", "", icon("list"), t.members.import), link("invite", ".primary", icon("plus"), t.members.invite)],
-    body: results({ text }, accountsTable, t.members.noMatch).then((found) => [searchForm, found]),
+    body: results({ text }, accountsTable, t.members.noMatch).then((found) => [searchForm, h("p.small.soft", {}, t.members.searchHint), found]),
   };
 }
 
@@ -49,6 +49,19 @@ function sameAs({ earlier, proposal, account }) {
   return proposal ? h("a", { href: `#order/${proposal}` }, t.import.inProposal) : accountLink(account, `${t.account} ${account}`);
 }
 
+/**
+ * Shows the first few lines that may be duplicates, and counts the rest.
+ * @param {{line: number, name: string}[]} duplicates
+ */
+function namesakes(duplicates) {
+  const [place, few] = [h("div.stack"), 10];
+  const columns = [[t.import.line, (d) => d.line], [t.name, (d) => d.name], [t.import.sameAs, sameAs]];
+  return fill(place, table(columns, duplicates.slice(0, few)), duplicates.length > few && [
+    h("p", {}, t.import.more(count(duplicates.length - few))),
+    h("div.buttons", {}, action(t.import.showAll, () => fill(place, table(columns, duplicates)))),
+  ]);
+}
+
 export function importMembers() {
   const warning = h("div.stack", { "aria-live": "polite" });
   async function take(text) {
@@ -60,11 +73,7 @@ export function importMembers() {
       unused && notice("warn", t.import.unused(unused)),
       duplicates && [
         notice("warn", t.import.duplicates(count(duplicates.length))),
-        table([
-          [t.import.line, (d) => d.line],
-          [t.name, (d) => d.name],
-          [t.import.sameAs, sameAs],
-        ], duplicates),
+        namesakes(duplicates),
       ],
       h("div.buttons", {}, action(duplicates ? t.import.anyway : t.import.without, review)),
     );

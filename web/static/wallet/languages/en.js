@@ -28,7 +28,7 @@ export default {
   status: { saved: "On its way", pending: "Not checked", confirmed: "Confirmed", refused: "Not paid" },
   kinds: {
     advance: "Advance from the cooperative", repayment: "Advance paid back", dues: "Monthly dues", sales_dues: "Dues on your sales", write_off: "Debt written off",
-    made_good: "Unpaid payment made good", recouped: "Paid after all, so returned", other: "Entered by the cooperative",
+    made_good: "Unpaid payment made good", recouped: "Paid after all, so returned", opening_balance: "Opening balance", other: "Entered by the cooperative",
   },
 
   welcome: {

@@ -28,7 +28,7 @@ export default {
   status: { saved: "En camino", pending: "Sin comprobar", confirmed: "Confirmado", refused: "No pagado" },
   kinds: {
     advance: "Anticipo de la cooperativa", repayment: "Anticipo devuelto", dues: "Cuota mensual", sales_dues: "Cuota sobre tus ventas", write_off: "Deuda condonada",
-    made_good: "Compensación de un pago no cobrado", recouped: "Cobrado al final, y devuelto", other: "Anotado por la cooperativa",
+    made_good: "Compensación de un pago no cobrado", recouped: "Cobrado al final, y devuelto", opening_balance: "Saldo inicial", other: "Anotado por la cooperativa",
   },
 
   welcome: {

@@ -1,0 +1,112 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	p "ferrowmere.coop/tallyline/protocol"
+)
+
+// partsOf cuts some members into orders of a size.
+func partsOf(size int, members ...p.Opening) (parts []p.Action) {
+	for some := range slices.Chunk(members, size) {
+		parts = append(parts, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members), First: uint64(size * len(parts)), Openings: some})
+	}
+	return parts
+}
+
+func (w *world) overview() *p.Overview { return fixture.Must(w.Overview(w.Height())) }
+
+func TestNoOpeningCreditIsPaidUntilAllThatBacksItIsIn(t *testing.T) {
+	parts := partsOf(1, p.Opening{Name: "Ada", Limit: 100, Balance: -70}, p.Opening{Name: "Ben", Balance: 100}, p.Opening{Name: "Cy", Limit: 30, Balance: -30})
+	for _, order := range [][]int{{0, 1, 2}, {1, 2, 0}, {2, 0, 1}} {
+		w := newWorld(t)
+		w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Share: p.WholeSale}})
+		for n, i := range order {
+			w.restart()
+			id := w.order(parts[i]).Account
+			equal(t, w.order(parts[i]).Code, p.Repeated)
+			if n < 2 {
+				equal(t, w.view(id).Balance, min(0, parts[i].Openings[0].Balance))
+			}
+		}
+		w.wait(40 * 24 * 3600e3)
+		for n, i := range order {
+			v := w.view(p.AccountID(n + 1))
+			equal(t, v.Balance, parts[i].Openings[0].Balance)
+			equal(t, v.DuesOwed, 0)
+		}
+		equal(t, w.view(p.Reserve).Balance+w.overview().MovingIn, 0)
+		for _, month := range fixture.Must(w.Report(&p.Query{Height: w.Height(), Report: p.TradeReport})).Months {
+			equal(t, *month.Breakdown, p.Breakdown{})
+		}
+	}
+}
+
+func TestTheCooperativeCannotUseTheDebtsThatItHolds(t *testing.T) {
+	w := newWorld(t)
+	parts := partsOf(1, p.Opening{Name: "Ada", Limit: 100, Balance: -70}, p.Opening{Name: "Ben", Balance: 70})
+	ada := w.order(parts[0]).Account
+	o := w.overview()
+	equal(t, [4]p.Amount{o.MovingIn, o.Funds, o.Escrow, o.Sum}, [4]p.Amount{70})
+	equal(t, w.order(p.Action{Kind: p.PayOut, To: ada, Amount: 1}).Code, p.NoFunds)
+
+	for _, balance := range []p.Amount{69, 71} {
+		wrong := parts[1]
+		wrong.Openings = []p.Opening{{Name: "Ben", Balance: balance}}
+		equal(t, w.order(wrong).Code, p.Unbalanced)
+	}
+	equal(t, w.overview().Accounts, 1)
+	equal(t, w.view(w.order(parts[1]).Account).Balance, 70)
+
+	parts[0].Openings[0].Recovery = fixture.Public("of a second import")
+	equal(t, w.order(parts[0]).Code, p.NameUsed)
+}
+
+func TestManyOpeningCreditsArePaidOverSeveralBlocks(t *testing.T) {
+	const creditors = 9000
+	w, members := newWorld(t), []p.Opening{{Name: "The old bank", Limit: creditors, Balance: -creditors}}
+	for i := range creditors {
+		members = append(members, p.Opening{Name: fmt.Sprint(i), Balance: 1})
+	}
+	for _, part := range partsOf(p.MaxOpenings, members...) {
+		equal(t, w.order(part).Code, p.OK)
+	}
+	end := p.BooksOf(members).EndName()
+	for _, left := range []p.Amount{creditors - 4096, creditors - 2*4096, 0} {
+		equal(t, w.overview().MovingIn, left)
+		equal(t, *fixture.Must(w.Reference(&p.Query{Height: w.Height(), Cursor: end[:]})) != p.Reference{}, left == 0)
+		w.Clone().Apply(w.Height()+1, w.now, nil)
+		w.restart()
+		w.apply()
+	}
+	equal(t, w.overview().Credit, creditors)
+}
+
+func TestTheClerkBringsOldNumbersButNoPartOfAnyBalances(t *testing.T) {
+	w, key := newWorld(t), fixture.Key("clerk")
+	w.order(p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Key: p.PublicKeyOf(key), Limit: 100, Accounts: 9}})
+	for _, part := range partsOf(1, p.Opening{Limit: 5, Balance: -5}, p.Opening{Balance: 5}, p.Opening{}) {
+		equal(t, w.order(part, key).Code, p.NotAllowed)
+	}
+	equal(t, w.view(w.order(partsOf(1, p.Opening{MemberNo: "A7"})[0], key).Account).MemberNo, "A7")
+}
+
+func TestACorrectedNameKeepsItsNumberItsOriginAndItsPast(t *testing.T) {
+	w := newWorld(t)
+	id := w.order(partsOf(2, p.Opening{Name: "Uper Farm", MemberNo: "A7"}, p.Opening{Name: "Mill", MemberNo: "A77"})[0]).Account
+	before := w.view(id)
+	older := coop.OrderAfter(w.Point(), p.Action{Kind: p.RenameAccount, Account: id, Name: "Supper Farm"}, w.now+1000)
+	for _, name := range []string{"Upper Fram", "Upper Farm"} {
+		equal(t, w.order(p.Action{Kind: p.RenameAccount, Account: id, Name: name}).Code, p.OK)
+	}
+	equal(t, w.apply(older).Code, p.Superseded)
+	equal(t, fixture.Must(w.Account(before.Height, id)).Name, "Uper Farm")
+	w.restart()
+	found := fixture.Must(w.Accounts(&p.Query{Height: w.Height(), Search: "a7"})).Accounts
+	equal(t, len(found), 1)
+	equal(t, found[0].Name+found[0].MemberNo, "Upper FarmA7")
+	equal(t, found[0].Origin, before.Origin)
+}

@@ -1,0 +1,90 @@
+package protocol
+
+import (
+	"math"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
+
+// This file has the order with which a cooperative that already trades brings its members' balances and old numbers.
+
+// MaxMemberNoBytes bounds the number that a member had in the old books.
+const MaxMemberNoBytes = 32
+
+// A Books names one list of members whose balances add up to zero. It may take many orders, each of which is a part of it.
+type Books struct {
+	ID   ShortHash `json:"id"`
+	Rows uint64    `json:"rows"`
+}
+
+// BooksOf names a list by what the old books say of it, and not by its keys, so that nobody can bring the same balances twice.
+// A list with no balance has the zero Books.
+func BooksOf(members []Opening) Books {
+	hasBalance := false
+	rows := encode(func(c *codec.Codec) {
+		for _, m := range members {
+			hasBalance = hasBalance || m.Balance != 0
+			(&Opening{Name: m.Name, Limit: m.Limit, MemberNo: m.MemberNo, Balance: m.Balance}).walkMoved(c)
+		}
+	})
+	if !hasBalance {
+		return Books{}
+	}
+	return Books{HashOf(rows).ShortHash(), uint64(len(members))}
+}
+
+// PartName is the name, as Action.Identity gives it, of the part that begins at a row.
+func (b Books) PartName(first uint64) ShortHash {
+	return HashOf(encode((&Action{Kind: MoveIn, Books: b, First: first}).walk)).ShortHash()
+}
+
+// EndName is the name that the ledger uses up once it has paid every balance above zero.
+func (b Books) EndName() ShortHash { return b.PartName(b.Rows) }
+
+// SumBalances adds up those below zero and those above it. Each sum stops short of overflow.
+func SumBalances(members []Opening) (debts, credits Amount) {
+	const most = math.MaxInt64 - MaxAmount
+	for i := range members {
+		debts, credits = min(debts+max(0, -members[i].Balance), most), min(credits+max(0, members[i].Balance), most)
+	}
+	return debts, credits
+}
+
+func (o *Opening) walkMoved(c *codec.Codec) {
+	o.walk(c)
+	walkText(c, &o.MemberNo, MaxMemberNoBytes)
+	codec.Signed(c, &o.Balance)
+	refuseUnless(c, -o.Limit <= o.Balance && o.Balance <= MaxAmount, BadAmount, "a balance is beyond its limit")
+}
+
+func booksField(a *Action, c *codec.Codec) {
+	c.Fixed(a.Books.ID[:])
+	codec.Number(c, &a.Books.Rows)
+	codec.Number(c, &a.First)
+	codec.List(c, &a.Openings, MaxOpenings, (*Opening).walkMoved)
+	c.Require(len(a.Openings) > 0, "the order opens no account")
+	if debts, credits := SumBalances(a.Openings); a.Books != (Books{}) || a.First > 0 || debts > 0 || credits > 0 {
+		c.Require(a.First+uint64(len(a.Openings)) <= a.Books.Rows, "the order is no part of its books")
+	}
+}
+
+func sayMoveIn(a *Action) Sentence {
+	s := sayOpenings(a)
+	if debts, credits := SumBalances(a.Openings); debts > 0 || credits > 0 {
+		s = append(s, ". The opening balances come to ", credits, " above zero and ", debts, " below")
+	}
+	return s
+}
+
+func listMoveIn(a *Action) []Table {
+	tables := listOpenings(a)
+	accounts := &tables[0]
+	accounts.Columns = append([]string{"Name", "Old number", "Opening balance"}, accounts.Columns[1:]...)
+	for i, o := range a.Openings {
+		accounts.Rows[i] = append([]any{o.Name, o.MemberNo, o.Balance}, accounts.Rows[i][1:]...)
+	}
+	if a.Books == (Books{}) {
+		return tables
+	}
+	return append(tables, Table{[]string{"Hash of the whole list", "Its rows", "This part starts at row"}, [][]any{{a.Books.ID, a.Books.Rows, a.First + 1}}})
+}

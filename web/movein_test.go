@@ -1,0 +1,60 @@
+package web_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestLong_ACooperativeMovesInThroughTheConsole(t *testing.T) {
+	c := up(t)
+	const thai = "สมศรีวรรณา ศิริวัฒนาพงศ์ไพบูลย์ ณ อยุธยา ร้านขนมปังริมน้ำเจ้าพระยา"
+	members := "member_no,name,balance,limit\nA17,Uper Farm,120.00,0\n"
+	for i := range 12 {
+		members += fmt.Sprintf("B%d,Jo Smith,-10.00,50\n", i)
+	}
+	office := newWorkstation(t, c).signIn(c.StewardFile())
+	office.Resize(360, 740)
+	office.Press("Members", "Import members")
+	office.give(strings.Replace(members, "-10.00", "-60.00", 1))
+	office.See("line 3: Jo Smith has a balance of -60.00", "add up to -50.00")
+	office.Inspect("move-in-refused")
+	office.give(members)
+	office.See("11 lines may give", "And 1 more")
+	office.Inspect("move-in-namesakes")
+	office.Press("They are different members")
+	office.See("120.00 above zero and 120.00 below", "A17")
+	office.Inspect("move-in-order")
+	office.Press("Sign and")
+	office.See("Carried out")
+	invitations := office.save("Save the invitations")
+	require.Contains(t, invitations, ",A17,120.00")
+
+	office.Press("Members")
+	office.Type("Name or account number", "a17")
+	office.Press("Find")
+	office.See("Old number A17")
+	office.Inspect("move-in-found")
+	office.Press("Uper Farm")
+	office.See("Opening balance")
+	office.Type("Member's right name", thai)
+	office.Press("Correct the name", "Sign and")
+	office.See("Carried out")
+	office.Press("See the account")
+	office.See(thai, "Old number A17")
+	office.Inspect("move-in-member")
+
+	phone := c.NewBrowser(t)
+	phone.Grant("durableStorage")
+	farm := &member{t: t, Page: phone.Open(strings.Split(strings.Split(invitations, "\n")[1], ",")[3])}
+	farm.Press("Start")
+	farm.See("Keep your recovery sheet")
+	farm.readBack(fixture.Must(protocol.ParseRecoveryKey(farm.Eval(`() => document.getElementById("recovery-key").innerText`))))
+	farm.See(thai, "Opening balance", "120.00")
+	farm.Inspect("move-in-wallet")
+}
