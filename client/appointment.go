@@ -51,7 +51,7 @@ func (c *Client) appoint(x *exchange) (*Appointment, time.Duration) {
 	most := min(firstRushWait+x.deferred/8, LongestRushWait)
 	wait := max(c.between(most*3/5, most)-x.lag, time.Second)
 	till, _ := x.device.Till() // without it, the device only comes back sooner
-	a.id, a.until, a.term, a.stoppedSince = x.device.Identity(), UntilCalm, calmTerm, max(till.StoppedSince, 1)
+	a.id, a.until, a.term, a.stoppedSince = x.device.Identity(), UntilCalm, firstTerm, max(till.StoppedSince, 1)
 	if c.Roster().Committee().Rules < 2 {
 		a.term = wait + x.lag
 	}
@@ -127,7 +127,7 @@ type payerCount struct {
 func (p payerCount) untilLast(rushBegan time.Time) time.Duration {
 	few, many := max(math.Sqrt(float64(p.waiting))-doubt, 0), math.Sqrt(float64(p.came))+doubt
 	rest := float64(p.at.Sub(rushBegan))*few*few/(many*many) - float64(time.Since(p.at))
-	return time.Duration(min(max(rest, 0), float64(calmTerm)))
+	return time.Duration(min(max(rest, 0), float64(longestTerm)))
 }
 
 // lagOf is how old an answer was when it was asked for.

@@ -20,8 +20,8 @@ import (
 // An outage is a network whose rush lasts for a time by the simulated clock. Its shop has a receipt from each of two payers.
 type outage struct {
 	*network
-	shop, payer, gone member
-	ends, ledgerAt    time.Time
+	shop, payer, gone     member
+	began, ends, ledgerAt time.Time
 
 	// wait is how the shop's first node ends a wait. The other nodes, and that one if this is nil, are honest.
 	wait  func(context.Context, Wait) (Advice, error)
@@ -40,7 +40,7 @@ func newOutage(n *network, lasts time.Duration) *outage {
 	fixture.Must(o.shop.Receive(o.payer.pay(o.shop, 7)))
 	fixture.Must(o.shop.Receive(o.gone.pay(o.shop, 3)))
 	n.rush()
-	o.ends, o.ledgerAt = time.Now().Add(lasts), time.Now()
+	o.began, o.ends, o.ledgerAt = time.Now(), time.Now().Add(lasts), time.Now()
 	return o
 }
 
@@ -94,7 +94,7 @@ func (o *outage) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advic
 func (o *outage) advise(word Word) Advice {
 	if time.Since(o.ends) < o.line {
 		o.catchUp()
-		o.notices = o.Notices(!o.Rush())
+		o.notices = o.Notices(!o.Rush(), time.Since(o.began))
 	}
 	if time.Now().Before(o.ends) {
 		return Advice{Word: word, RushFor: time.Second, Notices: o.notices}
@@ -126,7 +126,7 @@ func TestAPayeeComesBackOnceWhenItsNodeSaysThatTheRushIsOver(t *testing.T) {
 		first := o.visit(nil)
 		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
 		require.Zero(t, time.Since(o.ends))
-		require.Equal(t, []int{1, 12}, []int{o.reads, o.waits}, "waiting takes one call every 50 s, and no read")
+		require.Equal(t, []int{1, 15}, []int{o.reads, o.waits}, "waiting takes one call every 20 to 50 s, and no read")
 		o.payer.sync()
 		o.gone.sync()
 		r := fixture.Must(o.client().Exchange(n.soon(), o.shop.Device, Plan{Keeps: first.Appointment, Lines: 5}))
@@ -184,6 +184,20 @@ func TestWhateverOneNodeSaysOfAWaitReceiptsSettleWithinTwoMinutesAndAtLittleCost
 	}
 }
 
+func TestAfterAShortRushALiarHoldsAPayeeOnlyBriefly(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		for lasts := 18 * time.Second; lasts < 45*time.Second; lasts += 5 * time.Second {
+			o := newOutage(n, lasts)
+			o.wait = func(ctx context.Context, wait Wait) (Advice, error) {
+				err := throttle.Sleep(ctx, wait.For)
+				return o.advise(NotYet), err
+			}
+			o.settle()
+			require.Less(t, time.Since(o.ends), 26*time.Second)
+		}
+	})
+}
+
 func TestAPayeeWithNoSeatJudgesTheRushByItsOwnPayers(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o := newOutage(n, 160*time.Second) // its payers would take 200 s at the pace so far
@@ -192,6 +206,7 @@ func TestAPayeeWithNoSeatJudgesTheRushByItsOwnPayers(t *testing.T) {
 			fixture.Must(o.shop.Receive([]member{early, early, o.payer}[i%3].pay(o.shop, 1)))
 		}
 		early.sync()
+		o.began = began
 		o.wait = func(context.Context, Wait) (Advice, error) {
 			if time.Now().Before(o.ends) {
 				return Advice{Word: NoSeat, RushFor: time.Since(began), Notices: o.advise(NoSeat).Notices}, nil
@@ -221,7 +236,7 @@ func TestHoweverLongTheLineAPayeeStaysInItAndAddsNothingToTheLoad(t *testing.T) 
 		o := newOutage(n, 10*time.Second)
 		o.line = 10 * time.Minute
 		require.NoError(t, o.client().Await(t.Context(), o.visit(nil).Appointment))
-		require.Equal(t, []any{o.line, 1, 1, 13}, []any{time.Since(o.ends), o.reads, o.syncs, o.waits})
+		require.Equal(t, []any{o.line, 1, 1, 16}, []any{time.Since(o.ends), o.reads, o.syncs, o.waits})
 	})
 }
 
@@ -263,22 +278,21 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 	for name, c := range map[string]struct {
 		happen func(*outage) (check func(*testing.T, Exchanged))
 		syncs  int
-		after  time.Duration
 	}{
 		"one of its few payers comes": {func(o *outage) func(*testing.T, Exchanged) {
 			o.payer.sync()
 			return func(t *testing.T, r Exchanged) { require.Len(t, r.Settled.Paid, 1) }
-		}, 1, 0},
+		}, 1},
 		"its account earns much": {func(o *outage) func(*testing.T, Exchanged) {
 			rich := o.newMember(1000)
 			rich.pay(o.shop, 500)
 			rich.sync()
 			return func(t *testing.T, r Exchanged) { require.EqualValues(t, 1500, r.Synced.Remaining) }
-		}, 2, LongestCall},
+		}, 2},
 		"its account is paused": {func(o *outage) func(*testing.T, Exchanged) {
 			o.shop.rank(protocol.Pause, 0)
 			return func(t *testing.T, r Exchanged) { require.Equal(t, protocol.Paused, r.Synced.Refusal) }
-		}, 2, LongestCall},
+		}, 2},
 		"a cheat is barred": {func(o *outage) func(*testing.T, Exchanged) {
 			cheat := o.newMember(100)
 			twin, third := cheat.backup(), cheat.backup()
@@ -289,7 +303,7 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 			return func(t *testing.T, _ Exchanged) {
 				fixture.WantCode(t, errOf(o.shop.Receive(third.pay(o.shop, 50))), device.PayerBarred)
 			}
-		}, 1, LongestCall},
+		}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
@@ -297,7 +311,8 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 				first, check := o.visit(nil), c.happen(o)
 				r := o.visit(first.Appointment)
 				check(t, r)
-				require.Equal(t, []any{c.after, c.syncs, true}, []any{time.Since(began), o.syncs, r.Synced.Rush})
+				require.Equal(t, []any{c.syncs, true}, []any{o.syncs, r.Synced.Rush})
+				require.LessOrEqual(t, time.Since(began), LongestCall)
 			})
 		})
 	}

@@ -142,7 +142,7 @@ func (n *network) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advi
 		if advice, err := n.reach(ctx, node, 0).Wait(ctx, node, wait); err != nil || advice.Word != NotYet || !time.Now().Before(ends) {
 			if n.busy.Load() {
 				n.Pass(time.Minute) // so that the notices are not old
-				advice.Notices = n.Notices(true)
+				advice.Notices = n.Notices(true, 0)
 			}
 			return advice, err
 		}

@@ -63,8 +63,8 @@ const (
 // MaxWatched is how many receipts a Wait may name.
 const MaxWatched = 16
 
-// Ripe reports whether the view of a wait's query holds what its device should be woken for. One receipt of
-// several is enough only when a call begins, so that a rush does not cost a read for every receipt.
+// Ripe reports whether the view of a wait's query holds what its device should be woken for. One receipt of several
+// is enough only at the beginning of a call that names its Device, so that a rush does not cost a read for every receipt.
 func (w Wait) Ripe(q *protocol.Query, view *protocol.View, beginning bool) bool {
 	if w.Until == UntilNews {
 		return view.Statement != nil && len(view.Statement.Entries) > 0
@@ -75,7 +75,7 @@ func (w Wait) Ripe(q *protocol.Query, view *protocol.View, beginning bool) bool 
 			settled++
 		}
 	}
-	return settled > 0 && (beginning || settled == len(view.Spends)) ||
+	return settled > 0 && (beginning && q.Device != 0 || settled == len(view.Spends)) ||
 		q.Device != 0 && !(lastRefill{balance: w.Balance}).suits(view.Account, q.Device)
 }
 

@@ -17,9 +17,11 @@ import (
 const (
 	// LongestCall keeps a call to wait shorter than the minute after which proxies and some browsers give up.
 	LongestCall = 50 * time.Second
-	// calmTerm is how long notices keep a device waiting for the end of a rush. It leaves time
-	// for the nodes to clear their lines, and for the device to get past liars, within two minutes of that end.
-	calmTerm = 70 * time.Second
+	// Notices keep a device waiting for the end of a rush for firstTerm, and for longer as the rush goes on. longestTerm leaves
+	// time for the nodes to clear their lines, and for the device to get past liars, within two minutes of that end.
+	firstTerm, longestTerm = 20 * time.Second, 70 * time.Second
+	// reviewAfter is how soon after a read a device may be woken for its grant, or for only some of its receipts.
+	reviewAfter = 40 * time.Second
 	// leastTerm is how long a device waits for its turn before it wants notices, however quick its refill was.
 	leastTerm = 1500 * time.Millisecond
 	// waitGrace is how long after that a device keeps a call open, at most. It is also the age at which notices prove nothing.
@@ -48,14 +50,13 @@ type waiting struct {
 	stoppedSince protocol.Time
 	payers       payerCount
 
-	calls     int
 	proved    time.Time // when it was last shown notices
 	rushBegan time.Time // by the node's word, or zero
 }
 
 // stand waits until a node tells the device to read, and reports whether one has.
 func (c *Client) stand(ctx context.Context, w *waiting) (told bool) {
-	for ; ctx.Err() == nil; w.calls++ {
+	for ctx.Err() == nil {
 		if w.isOver() && w.until == UntilCalm {
 			w.latest, w.began = time.Time{}, time.Now()
 			w.waitForTurn()
@@ -156,8 +157,7 @@ func (c *Client) findNode(ctx context.Context, w *waiting) (Advice, error) {
 func (c *Client) askToWait(ctx context.Context, w waiting, node protocol.Node, lasts time.Duration) (Advice, error) {
 	wait, q := Wait{Until: w.until, For: lasts}, protocol.Query{Kind: protocol.QueryUpdate, Account: w.id.Account, Node: node.Key, Time: c.ledgerTime()}
 	if w.until == UntilCalm {
-		// A grant that a refill cannot put right would wake the device over and over, if the first call named it.
-		if q.Spends = w.few; w.balance != nil && w.calls > 0 {
+		if q.Spends = w.few; w.balance != nil && time.Since(w.payers.at) >= reviewAfter {
 			q.Device, wait.Balance = w.id.Device, *w.balance
 		}
 	}
@@ -189,8 +189,15 @@ func (c *Client) heed(w *waiting, advice Advice, notice protocol.Notice) {
 		w.latest = time.Now()
 	default:
 		age := max(protocol.Period(c.ledgerTime()-notice.Time).Std(), 0)
+		w.term = TermOf(notice)
 		w.trusted = time.Now().Add(w.term - age)
 	}
+}
+
+// TermOf returns how long a notice keeps a device waiting for the end of a rush.
+func TermOf(n protocol.Notice) time.Duration {
+	lasted := protocol.Period(min(max(n.Time-n.Began, 0), protocol.Time(protocol.PeriodOf(time.Hour))))
+	return min(firstTerm+lasted.Std()/8, longestTerm)
 }
 
 // stayAway returns when a device that has no seat should ask again.

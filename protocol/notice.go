@@ -11,6 +11,7 @@ import (
 // Those of f+1 nodes prove to any device that its wait is not one liar's doing, and no node has to look anything up for that device.
 type Notice struct {
 	Time    Time // the ledger's, as near as the node knows it
+	Began   Time // when it began to keep readers waiting
 	Stopped Time // when a device was last barred or reported lost
 	Busy    bool // even a read that does not wait for the end of a rush must wait for its turn
 	Endorsement
@@ -18,6 +19,7 @@ type Notice struct {
 
 func (n *Notice) walkSigned(c *codec.Codec) {
 	codec.Number(c, &n.Time)
+	codec.Number(c, &n.Began)
 	codec.Number(c, &n.Stopped)
 	c.Flag(&n.Busy)
 }
@@ -56,7 +58,7 @@ func DecodeNotices(b []byte) (Notices, error) {
 }
 
 // VerifyNotices checks that f+1 nodes of the newest committee have each signed a notice, and returns what an honest one among
-// them must have said: a Time that is no later than that node's, a Stopped that is no earlier, and Busy only if all are.
+// them must have said: a Time that is no later than that node's, a Began and a Stopped that are no earlier, and Busy only if all are.
 func (r *Roster) VerifyNotices(raw []byte) (agreed Notice, _ error) {
 	all, err := DecodeNotices(raw)
 	if err != nil {
@@ -70,7 +72,7 @@ func (r *Roster) VerifyNotices(raw []byte) (agreed Notice, _ error) {
 		if repeated || r.Committee().Index(n.Key) < 0 || !n.Signed(r.Ledger) {
 			return Notice{}, Errorf(BadSignature, "the notices are not signed by different nodes of the committee")
 		}
-		agreed = Notice{Time: min(agreed.Time, n.Time), Stopped: max(agreed.Stopped, n.Stopped), Busy: agreed.Busy && n.Busy}
+		agreed = Notice{Time: min(agreed.Time, n.Time), Began: max(agreed.Began, n.Began), Stopped: max(agreed.Stopped, n.Stopped), Busy: agreed.Busy && n.Busy}
 	}
 	return agreed, nil
 }

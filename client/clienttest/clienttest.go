@@ -104,7 +104,7 @@ func (n Nodes) Wait(ctx context.Context, node protocol.Node, wait client.Wait) (
 		advice.Word = client.ReadNow
 		for began := time.Now(); !n.IsOver(wait, *q, time.Since(began) < time.Second); {
 			if left := min(wait.For, client.LongestCall) - time.Since(began); left <= 0 || throttle.Sleep(ctx, min(left, time.Second)) != nil {
-				advice = client.Advice{Word: client.NotYet, Notices: n.Committee.Notices(false)}
+				advice = client.Advice{Word: client.NotYet, Notices: n.Committee.Notices(false, 0)}
 				break
 			}
 		}

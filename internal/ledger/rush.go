@@ -32,6 +32,11 @@ func (t *totals) RushLasts(quiet protocol.Period) bool {
 	return later.Rush()
 }
 
+// Awaits reports whether a spend lies beyond what is confirmed of its device's log.
+func (l *Ledger) Awaits(id protocol.SpendID) bool {
+	return !l.hasDevice(id.Device) || id.Seq > l.devices.at(id.Device).tip
+}
+
 // countTowardsRush is called before a sync, and done after it. The sync's spends count only if it wins a grant,
 // and its account has won none within paceRest. So one member cannot cause a rush, however often its devices sync.
 func (l *Ledger) countTowardsRush(id protocol.DeviceID) (done func()) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -25,6 +26,7 @@ type noticeBoard struct {
 
 	// Only post uses these.
 	posted time.Time
+	began  protocol.Time
 	shown  []byte
 
 	mu    sync.Mutex
@@ -61,6 +63,10 @@ func (b *noticeBoard) post(own protocol.Notice) []byte {
 		return nil
 	}
 	if time.Since(b.posted) >= noticeEvery {
+		if time.Since(b.posted) > noticeLasts {
+			b.began = own.Time
+		}
+		own.Began = b.began
 		own = own.Sign(s.Ledger, s.Home.Key)
 		message := protocol.Notices{own}.Encode()
 		for _, id := range others(session.Committee(), own.Key) {
@@ -72,7 +78,7 @@ func (b *noticeBoard) post(own protocol.Notice) []byte {
 }
 
 // pick returns the f+1 notices that say the most. A device goes by the least that they have in common, so a liar
-// that was let in with an old time, no Busy or a stop that never happened would send this node's devices away.
+// that was let in with an old time, a late beginning, no Busy or a stop that never happened would send this node's devices away.
 func (b *noticeBoard) pick(committee *protocol.Committee, own protocol.Notice) []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -83,10 +89,11 @@ func (b *noticeBoard) pick(committee *protocol.Committee, own protocol.Notice) [
 		}
 	}
 	worth := func(n *heardNotice) protocol.Time {
-		if n.Busy {
-			return min(n.Time, own.Time).Add(protocol.PeriodOf(noticeLasts))
+		trusted := min(n.Time, own.Time).Add(protocol.PeriodOf(client.TermOf(protocol.Notice{Time: own.Time, Began: max(n.Began, own.Began)})))
+		if n.Busy && own.Busy {
+			return trusted.Add(protocol.PeriodOf(time.Hour))
 		}
-		return min(n.Time, own.Time)
+		return trusted
 	}
 	slices.SortFunc(fit, func(x, y *heardNotice) int { return cmp.Compare(worth(y), worth(x)) })
 	picked := protocol.Notices{own}

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,7 +80,7 @@ func watchOf(q *protocol.Query, until client.Until) (*protocol.Query, error) {
 // If the look-up fails, a guest that waits for news is woken, since it might otherwise miss some. The rest can wait for their next call.
 func (s *Service) isRipe(ctx context.Context, g *admission.Guest, beginning bool) bool {
 	q := g.Query
-	if q.Limit == 0 && len(q.Spends) == 0 && q.Device == 0 {
+	if q.Limit == 0 && (!beginning || q.Device == 0) && !s.allConfirmed(q.Spends) {
 		return false
 	}
 	var view *protocol.View
@@ -95,6 +96,14 @@ func (s *Service) isRipe(ctx context.Context, g *admission.Guest, beginning bool
 		return g.Wait.Until == client.UntilNews
 	}
 	return g.Wait.Ripe(q, view, beginning)
+}
+
+// allConfirmed reports whether there are some spends, and the ledger has them all. It costs far less than a look-up.
+func (s *Service) allConfirmed(spends []protocol.SpendID) (all bool) {
+	if len(spends) > 0 {
+		s.Replica.Look(func(l *ledger.Ledger) { all = !slices.ContainsFunc(spends, l.Awaits) })
+	}
+	return all
 }
 
 // KeepLobby tells the lobby how the node stands, and of news for its guests, until ctx ends. A rush ends only

@@ -56,6 +56,7 @@ func TestALiarsNoticeSpoilsNoneThatAnHonestNodeShows(t *testing.T) {
 	for name, lie := range map[string]protocol.Notice{
 		"old":                 sign(1, protocol.Notice{Time: 98_000, Stopped: 50, Busy: true}),
 		"not busy, and ahead": sign(1, protocol.Notice{Time: 900_000, Stopped: 50}),
+		"begun just now":      sign(1, protocol.Notice{Time: 100_000, Began: 100_000, Stopped: 50, Busy: true}),
 		"a false stop":        sign(1, protocol.Notice{Time: 100_000, Stopped: 99_000, Busy: true}),
 		"another node's":      sign(2, truth),
 		"forged":              forged,
