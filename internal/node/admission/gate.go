@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -26,8 +27,8 @@ import (
 )
 
 const (
-	// overfull is the fullness beyond which hand-ins that come with a query are left for later.
-	overfull = 2
+	// roomEvery is how often hand-ins that wait for room look for it.
+	roomEvery = 20 * time.Millisecond
 	// A node is crowded if its commands under way fill it to leastCrowded, and with the callers at its door would fill it to
 	// crowdedBacklog. So neither strangers at the door nor a slow committee is enough. It stays so for crowdLingers.
 	leastCrowded, crowdedBacklog, crowdLingers = 0.25, 1.5, 300 * time.Millisecond
@@ -163,8 +164,15 @@ func (g *Gate) Crowded() bool {
 	return at != nil && now.Sub(*at) < crowdLingers
 }
 
-// Overfull reports whether hand-ins that come with a query must be left for later.
-func (g *Gate) Overfull() bool { return g.Load.Fullness() > overfull }
+// AwaitRoom holds back the hand-ins that come with a query while the node is full. Refusing them at once would send their device to other nodes.
+func (g *Gate) AwaitRoom(ctx context.Context) error {
+	for began := time.Now(); g.Load.Fullness() > 1; {
+		if err := throttle.Sleep(ctx, roomEvery+rand.N(time.Since(began)/4+1)); err != nil || time.Since(began) > turnPatience {
+			return cmp.Or(err, error(ErrBusy))
+		}
+	}
+	return nil
+}
 
 // AdmitRead charges a reader for a query of some size, or refuses one who has had its share.
 func (g *Gate) AdmitRead(reader ledger.Holder, size int) error {

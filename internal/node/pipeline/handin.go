@@ -17,8 +17,8 @@ func (s *Session) HandIn(ctx context.Context, reader ledger.Holder, commands [][
 	if err := s.QuorumInReach(); err != nil {
 		return err
 	}
-	if s.gate.Overfull() {
-		return admission.ErrBusy
+	if err := s.gate.AwaitRoom(ctx); err != nil {
+		return err
 	}
 	for _, request := range s.admitHandIns(ctx, reader, commands) {
 		if err := s.await(ctx, request, false); err != nil {
