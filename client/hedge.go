@@ -25,6 +25,10 @@ import (
 const (
 	// handshakeBytes is how much can be uploaded, at worst, in the time that a handshake takes.
 	handshakeBytes = 2400
+	// A handshake that is quicker than quickHandshake is at least half round trips, so twice as much can be.
+	quickHandshake = 200 * time.Millisecond
+	// A handshake is slow once it has taken three times as long as usual, or handshakeSlack longer. None is usual beyond slowestHandshake.
+	handshakeSlack, slowestHandshake = 800 * time.Millisecond, 2 * time.Second
 	// readAllowance is how much longer a query is given than a command, since nodes serve commands first.
 	readAllowance = 800 * time.Millisecond
 	// widenAfter is how long a client waits in the queues of f+1 nodes before it joins one more.
@@ -43,7 +47,7 @@ const (
 	maxRetryAfter = 10 * time.Second
 
 	// connectTimeout and callTimeout end a call to a node that will never answer, so that it
-	// can be asked afresh. The second doubles with each lap, so that no link is too slow.
+	// can be asked afresh. The second doubles with each lap, and each time that it runs out, so that no link or committee is too slow.
 	connectTimeout = 2 * time.Minute
 	callTimeout    = 16 * time.Second
 )
@@ -97,20 +101,21 @@ type hedge[T any] struct {
 	// Each of these is nil unless it is running.
 	slowToConnect, slowToAnswer, slowToAgree, rested <-chan time.Time
 
-	laps    int
-	backoff time.Duration
-	putOff  []time.Duration // the waits asked for by the last f+1 nodes that could not answer
+	laps, doublings int
+	backoff         time.Duration
+	putOff          []time.Duration // the waits asked for by the last f+1 nodes that could not answer
 	// mustRest says that f+1 nodes have put the client off, one of them since its last rest.
 	mustRest bool
 }
 
 // A call is one attempt at one node. It first connects, and is then sent or hung up on.
 type call struct {
-	node   int
-	began  time.Time
-	ctx    context.Context
-	hangUp context.CancelFunc
-	sent   bool
+	node      int
+	began     time.Time
+	ctx       context.Context
+	hangUp    context.CancelFunc
+	sent      bool
+	doublings int // of callTimeout
 
 	handshake time.Duration
 	err       error // of connecting
@@ -214,7 +219,8 @@ func (h *hedge[T]) connect(ctx context.Context) {
 	c.ctx, c.hangUp = context.WithCancel(ctx)
 	h.queue, h.calls = h.queue[1:], append(h.calls, c)
 	if h.slowToConnect == nil {
-		h.slowToConnect = time.After(h.client.patience())
+		usual := min(h.client.options.Handshake, slowestHandshake)
+		h.slowToConnect = time.After(max(h.client.patience(), usual+min(2*usual, handshakeSlack)))
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
@@ -238,7 +244,8 @@ func (h *hedge[T]) send(c *call) {
 	c.sent = true
 	h.client.sent.Add(1)
 	h.slowToAnswer = time.After(h.patience(c.handshake))
-	timeout := callTimeout << min(h.laps, 4)
+	c.doublings = min(max(h.laps, h.doublings), 4)
+	timeout := callTimeout << c.doublings
 	go func() {
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
@@ -253,13 +260,19 @@ func (h *hedge[T]) send(c *call) {
 // patience is how long an answer may take. A handshake is two round trips and any wait for the
 // node to have room, so a slow link and a crowded committee both make the client more patient.
 func (h *hedge[T]) patience(handshake time.Duration) time.Duration {
-	link := max(handshake/2, handshake*time.Duration(h.question.size)/handshakeBytes) // as if the handshake's time were all latency, or all bandwidth
+	upload := handshake * time.Duration(h.question.size) / handshakeBytes
+	if handshake < quickHandshake {
+		upload /= 2
+	}
+	link := max(handshake/2, upload) // as if the handshake's time were all latency, or all bandwidth
 	return h.client.patience() + h.question.work + link
 }
 
 func (h *hedge[T]) hear(r reply[T]) {
 	i := slices.IndexFunc(h.calls, func(c *call) bool { return c.node == r.node })
-	h.calls[i].hangUp()
+	if h.calls[i].hangUp(); h.calls[i].sent && errors.Is(r.err, context.DeadlineExceeded) {
+		h.doublings = min(max(h.doublings, h.calls[i].doublings+1), 2)
+	}
 	h.calls = slices.Delete(h.calls, i, i+1)
 	if h.poll.add(r); r.err == nil {
 		return

@@ -51,6 +51,14 @@ func Route(node protocol.Node) (address string, config *tls.Config) {
 	}
 }
 
+// Handshake is what a wallet would have timed on a link while it had signal before: three round trips, and about 4 KB.
+func Handshake(rtt time.Duration, kbits float64) time.Duration {
+	if kbits == 0 {
+		return 3 * rtt
+	}
+	return 3*rtt + time.Duration(4000*8/kbits*float64(time.Millisecond))
+}
+
 // A forgetful cache has the node issue a ticket, as it does to a browser, and never resumes with it.
 type forgetful struct{}
 

@@ -54,6 +54,18 @@ func (t *Transport) Connect(ctx context.Context, node protocol.Node) (time.Durat
 	return t.edit(node, func(l *link) { l.handshake = time.Since(began) }).handshake, err
 }
 
+// Handshake returns the quickest of the last handshakes with each node, or 0 if none has been timed.
+func (t *Transport) Handshake() (least time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, l := range t.links {
+		if l.handshake != 0 && l.handshake != untimedHandshake && (least == 0 || l.handshake < least) {
+			least = l.handshake
+		}
+	}
+	return least
+}
+
 func (t *Transport) edit(node protocol.Node, change func(*link)) link {
 	t.mu.Lock()
 	defer t.mu.Unlock()

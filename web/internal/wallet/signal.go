@@ -28,6 +28,9 @@ func (w *Wallet) online(ctx context.Context, limit time.Duration, job func(conte
 			giveUp()
 		}
 	}}
+	if timed, ok := w.config.Transport.(interface{ Handshake() time.Duration }); ok {
+		options.Handshake = timed.Handshake()
+	}
 	// Only the first job uses the connection that the page began. Later ones pick at random, so that no wallet depends on one node.
 	nodes := roster.Committee().Nodes
 	if i := slices.IndexFunc(nodes, func(n protocol.Node) bool { return n.Web == w.config.Near }); !w.connected.Swap(true) && i >= 0 {
