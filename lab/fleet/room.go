@@ -18,6 +18,12 @@ const (
 	spareFiles      = 64
 )
 
+// ballast is never touched, so it takes no memory. It makes a small heap wait as long for its next
+// collection as a large one would. Otherwise a crowd's stacks are scanned each time that the heap doubles.
+var ballast []byte
+
+const ballastBytes = 384 << 20
+
 // A room has a place for each device that may have signal at once.
 type room chan struct{}
 
@@ -26,6 +32,9 @@ type room chan struct{}
 func newRoom(workers, nodes int) room {
 	share := usage.Memory() / int64(workers)
 	debug.SetMemoryLimit(share * 2 / 3)
+	if workers <= maxWorkers && share >= 8*ballastBytes {
+		ballast = make([]byte, ballastBytes)
+	}
 
 	// Most devices connect to at most f+1 nodes, so a quarter of the memory is sized for that. Files are sized for a connection to every node.
 	devices := share / 4 / connectionBytes / int64(nodes/3+1)
