@@ -11,7 +11,7 @@ import (
 )
 
 // garbageBytes is about how much garbage a large node lets gather.
-const garbageBytes = 300 << 20
+const garbageBytes = 500 << 20
 
 // limitGarbage collects more often as the heap grows, unless the operator has set GOGC. Go would let the heap double,
 // but most of a large one is the ledger and the index's latest items, which have few pointers and so are cheap to keep.

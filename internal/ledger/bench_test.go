@@ -86,3 +86,21 @@ func BenchmarkUpdate(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkColdUpdate is the same with 200 lines of news, where the rows are too many for the processor's cache.
+func BenchmarkColdUpdate(b *testing.B) {
+	const accounts = 300_000
+	w := newWorld(b)
+	w.openMany(accounts, 3)
+	q := &p.Query{Account: 7, Height: w.Height(), Spends: make([]p.SpendID, 500)}
+	view := &p.View{Statement: &p.Statement{Entries: make([]p.Line, 200)}}
+	for b.Loop() {
+		for i := range q.Spends {
+			q.Spends[i].Device = 1 + rand.N[p.DeviceID](3*accounts)
+			view.Statement.Entries[i%200] = p.Line{From: 1 + rand.N[p.AccountID](accounts), Height: w.Height() + 1}
+		}
+		if w.Update(q, view) != nil || w.NameParties(q, view) != nil || len(view.Update().Encode()) == 0 {
+			b.Fatal("no update")
+		}
+	}
+}

@@ -79,12 +79,19 @@ func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 		return err
 	}
 	view.Names = make(protocol.Names, len(view.Statement.Entries))
-	for i := range view.Statement.Entries {
-		line := &view.Statement.Entries[i]
-		other := line.From
-		if other == q.Account {
-			other = line.To
+	otherIn := func(line *protocol.Line) protocol.AccountID {
+		if line.From == q.Account {
+			return line.To
 		}
+		return line.From
+	}
+	for i := range view.Statement.Entries {
+		if rest := view.Statement.Entries[i:]; i%warmBatch == 0 {
+			warm(&b.accounts, &l.past.accounts, rest, otherIn, func(a *account) uint64 { return a.opened })
+			warm(&b.accountNames, nil, rest, otherIn, firstByte)
+		}
+		line := &view.Statement.Entries[i]
+		other := otherIn(line)
 		if other < b.accounts.len && !b.account(other).isVacant() && line.Height > b.account(other).opened { // a payment from before then bounced, and tells no name
 			view.Names[other] = q.Readable(b.name(other))
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -86,7 +87,12 @@ func (r *reader) takeTable(w walk, t *table) bool {
 		if w.backward {
 			slices.Reverse(r.found)
 		}
-		if r.err != nil || slices.ContainsFunc(r.found, func(f found) bool { return !w.visit(f.at, f.body) }) {
+		for some := range slices.Chunk(r.found, batch) {
+			if r.warmHeads(some); r.err != nil || slices.ContainsFunc(some, func(f found) bool { return !w.visit(f.at, f.body) }) {
+				return false
+			}
+		}
+		if r.err != nil {
 			return false
 		}
 	}
@@ -96,4 +102,17 @@ func (r *reader) takeTable(w walk, t *table) bool {
 type found struct {
 	at   position
 	body body
+}
+
+// warmHeads fetches the heads of some items from memory together, so that their misses of the processor's cache overlap.
+func (r *reader) warmHeads(some []found) {
+	r.x.mu.RLock()
+	defer r.x.mu.RUnlock()
+	var sum uint64
+	for i := range some {
+		if h := r.x.heads.numbered(some[i].at.number()); h != nil {
+			sum += h.first + h.earlier // its two ends
+		}
+	}
+	runtime.KeepAlive(sum)
 }
