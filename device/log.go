@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 
@@ -46,6 +47,37 @@ func (l *log) add(e *protocol.Entry) []byte {
 		l.marks = append(l.marks, mark{l.end, len(l.data)})
 	}
 	return l.data[n:]
+}
+
+// heads returns the head at each mark, and at the end.
+func (l *log) heads() []byte {
+	b := make([]byte, 0, (len(l.marks)+1)*len(l.end.Head))
+	for _, m := range l.marks {
+		b = append(b, m.Head[:]...)
+	}
+	return append(b, l.end.Head[:]...)
+}
+
+// restore gives an empty log its data and heads, so that opening a device does not hash each entry again.
+func (l *log) restore(data, heads []byte) (err error) {
+	e, size := protocol.Entry{Time: l.end.Time}, len(l.end.Head)
+	for rest := data; len(rest) > 0; {
+		if rest, err = protocol.PeekEntry(rest, &e); err != nil {
+			return err
+		} else if err = cmp.Or(e.Check(), e.Extension.Understood()); err != nil {
+			return err
+		}
+		l.end.Seq, l.end.Time, l.end.Used = l.end.Seq+1, e.Time, l.end.Used+e.Amount
+		if l.end.Seq%markEvery == 0 {
+			heads = heads[copy(l.end.Head[:], heads):]
+			l.marks = append(l.marks, mark{l.end, len(data) - len(rest)})
+		}
+	}
+	if len(heads) != size || len(l.data) > 0 {
+		return errGarbled
+	}
+	l.data, l.end.Head = data, protocol.Hash(heads)
+	return nil
 }
 
 // all yields each entry with its sequence number.

@@ -2,8 +2,11 @@ package device
 
 import (
 	"encoding/base64"
+	"runtime"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -50,7 +53,7 @@ var receiptEncoding = base64.RawURLEncoding.Strict()
 
 // FormatReceipt returns a receipt as text, to be pasted or shown as a QR code.
 func FormatReceipt(r *protocol.Receipt) string {
-	return ReceiptPrefix + receiptEncoding.EncodeToString(r.Encode())
+	return string(receiptEncoding.AppendEncode([]byte(ReceiptPrefix), r.Encode()))
 }
 
 // ParseReceipt reads a receipt's text without verifying it. It ignores the
@@ -124,18 +127,28 @@ func (d *Device) receipt(previous uint64, e protocol.Entry, committees uint32) (
 	if payment.Cut() {
 		payment.Meter = proof.Result.Standing.Meter
 		payment.Sign(d.Ledger, key[:])
-		after := d.Grant.Tip
-		for i := range payment.Stretches() {
-			last := payment.StretchEnd(i)
-			stretch, err := payment.SignStretch(roster, key[:], d.log.segment(d.Device, after, last))
-			if err != nil {
-				return "", err
-			}
-			r.Stretches, after = append(r.Stretches, stretch), last
+		if r.Stretches, err = d.stretches(roster, payment); err != nil {
+			return "", err
 		}
 	}
 	r.Payment = *payment
 	return FormatReceipt(r), nil
+}
+
+// stretches seals and signs the entries between the grant and a payment's tail. It uses every core, since a long log has dozens.
+func (d *Device) stretches(roster *protocol.Roster, payment *protocol.Payment) ([]protocol.Stretch, error) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	key, all := d.Key, make([]protocol.Stretch, payment.Stretches())
+	for i := range payment.Stretches() {
+		group.Go(func() (err error) {
+			last := payment.StretchEnd(i)
+			after := last - min(last-d.Grant.Tip, protocol.StretchEntries)
+			all[i], err = payment.SignStretch(roster, key[:], d.log.segment(d.Device, after, last))
+			return err
+		})
+	}
+	return all, group.Wait()
 }
 
 // handoversFor picks the handovers that a payee may lack to check a grant. Each

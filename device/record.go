@@ -40,6 +40,7 @@ const (
 	partNameUsed                // a name's fingerprint
 	partStamps                  // the stamps
 	partInherited               // the state's inherited
+	partLog                     // blobs: all of the log's entries, and its heads
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -118,7 +119,7 @@ func (d *Device) save() error {
 	d.noteClock()
 	// Rewriting only when most of the storage is dead keeps the cost linear.
 	const coreSize, handoverSize, noticeSize = 600, 2000, 50
-	live := coreSize + len(d.proof) + len(d.log.data) + d.answersSize() + d.stall.size() + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
+	live := coreSize + len(d.proof) + len(d.log.data) + len(d.log.marks)*len(protocol.Hash{}) + d.answersSize() + d.stall.size() + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
 	if d.stored += len(d.unsaved); d.old == nil && d.stored > 2*live {
 		return d.compact()
 	}
@@ -152,10 +153,7 @@ func (d *Device) Leave(to Storage, move func(record []byte) error) error {
 
 func (s *state) whole() []byte {
 	s.unsaved = appendPart([]byte{partStart}, formatVersion, &s.log.base)
-	previous := s.log.base.Time
-	for _, e := range s.log.all() {
-		s.unsaved, previous = protocol.AppendEntry(append(s.unsaved, partEntry), &e, previous), e.Time
-	}
+	s.unsaved = appendPart(s.unsaved, partLog, nil, s.log.data, s.log.heads())
 	s.noteCore()
 	s.noteProof()
 	record := appendHandovers(s.unsaved, s.roster.HandoversSince(0))
@@ -238,6 +236,8 @@ func (s *state) readPart(c *codec.Codec) {
 			s.log.add(&e)
 			c.Fail(e.Extension.Understood())
 		}
+	case partLog:
+		c.Fail(s.log.restore(readBlob(c), readBlob(c)))
 	case partClock:
 		s.moveClock(s.Clock.Wall+protocol.Time(readNumber(c)), Uptime{})
 	case partTimedClock:

@@ -107,8 +107,7 @@ func (d *Device) Till() (Till, error) {
 // that retired so long ago that every payer with a grant knows the next.
 func (d *Device) NeedsName() (bool, error) {
 	return get(d, func() (bool, error) {
-		_, attested := d.roster.AttestedName(d.Account, d.ownStall().card, d.ledgerTime().Add(protocol.NameCardLife-d.lifetime()))
-		return !attested, nil
+		return !d.roster.CardLasts(d.ownStall().card, d.ledgerTime().Add(protocol.NameCardLife-d.lifetime())), nil
 	})
 }
 

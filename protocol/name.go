@@ -47,16 +47,21 @@ func nameMessage(ledger Hash, account AccountID, name string, losses uint32) Ans
 // AttestedName returns the name on an encoded card, if the card is valid for the account at the given time.
 func (r *Roster) AttestedName(account AccountID, card []byte, now Time) (name string, attested bool) {
 	n, err := DecodeNameCard(card)
-	if err != nil || n.Epoch > r.Epoch() || n.Epoch < r.Epoch() && now > r.handovers[n.Epoch].Outcome.Time.Add(NameCardLife) {
-		return "", false
-	}
-	if r.LossAcceptedSince(n.Epoch) { // the number may be another member's now
-		return "", false
-	}
-	if nameMessage(r.Ledger, account, n.Name, r.LossesBefore(n.Epoch)).verify(r.CommitteeOf(n.Epoch), n.Votes) != nil {
+	if err != nil || !r.honours(n, now) || nameMessage(r.Ledger, account, n.Name, r.LossesBefore(n.Epoch)).verify(r.CommitteeOf(n.Epoch), n.Votes) != nil {
 		return "", false
 	}
 	return n.Name, true
+}
+
+// CardLasts reports whether an encoded card, whose signatures were verified when it came, is still valid at the given time.
+func (r *Roster) CardLasts(card []byte, now Time) bool {
+	n, err := DecodeNameCard(card)
+	return err == nil && r.honours(n, now)
+}
+
+func (r *Roster) honours(n *NameCard, now Time) bool {
+	inDate := n.Epoch == r.Epoch() || n.Epoch < r.Epoch() && now <= r.handovers[n.Epoch].Outcome.Time.Add(NameCardLife)
+	return inDate && !r.LossAcceptedSince(n.Epoch) // after a loss, the number may be another member's
 }
 
 // IsLaterCard reports whether an encoded card claims to be from a committee that the roster has not reached.

@@ -194,7 +194,13 @@ func (r *Receipt) walkFront(c *codec.Codec) {
 }
 
 // Encode returns the receipt's bytes.
-func (r *Receipt) Encode() []byte { return encode(r.walk) }
+func (r *Receipt) Encode() []byte {
+	size := 1<<10 + len(r.Payment.Sealed)
+	for i := range r.Stretches {
+		size += r.Stretches[i].room()
+	}
+	return codec.Append(make([]byte, 0, size), r.walk)
+}
 
 // DecodeReceipt reads a receipt without verifying it.
 func DecodeReceipt(b []byte) (*Receipt, error) { return decodeAs(b, (*Receipt).walk) }

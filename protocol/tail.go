@@ -7,34 +7,35 @@ import "ferrowmere.coop/tallyline/internal/platform/codec"
 
 // encodeTail returns the bytes that are sealed.
 func encodeTail(s Segment) []byte {
-	var entries []Entry
+	var e Entry
 	var shared Time
-	for _, e := range s.All() {
-		if !e.noted() { // it would be given a time that it does not have
+	for b := s.Data; len(b) > 0; {
+		if b, _ = PeekEntry(b, &e); b == nil || !e.noted() { // it would be given a time that it does not have
 			return encode(s.walk)
-		}
-		if entries = append(entries, e); e == e.withOnly(e.GrantedAt) {
+		} else if e.hasOnlyGrant() {
 			shared = e.GrantedAt
 		}
 	}
 	if shared == 0 {
 		return encode(s.walk)
 	}
-	for i, e := range entries {
-		if e == e.withOnly(shared) {
-			entries[i].GrantedAt = 0
+	b := s.Data
+	for e, s.Data = (Entry{}), make([]byte, 0, len(b)); len(b) > 0; {
+		previous := e.Time
+		if b, _ = PeekEntry(b, &e); e.hasOnlyGrant() && e.GrantedAt == shared {
+			e.GrantedAt = 0
 		}
+		s.Data = AppendEntry(s.Data, &e, previous)
 	}
-	s = NewSegment(s.Device, s.First, s.Prev, entries)
 	return encode(func(c *codec.Codec) {
 		s.walk(c)
 		codec.Number(c, &shared)
 	})
 }
 
-// withOnly returns the entry with nothing in its note but the time of a grant.
-func (e *Entry) withOnly(grantedAt Time) Entry {
-	return Entry{To: e.To, Amount: e.Amount, Time: e.Time, GrantedAt: grantedAt}
+// hasOnlyGrant reports whether the entry has nothing in its note but the time of its grant.
+func (e *Entry) hasOnlyGrant() bool {
+	return *e == Entry{To: e.To, Amount: e.Amount, Time: e.Time, GrantedAt: e.GrantedAt}
 }
 
 // decodeTail undoes encodeTail.

@@ -44,8 +44,11 @@ func (t *Table) Questions() []Question {
 	}
 	slices.SortFunc(keys, func(a, b Key) int { return cmp.Compare(a.Number, b.Number) })
 	list := slices.Grow([]Question(nil), len(keys))
+	s := new(Sale) // a till may have a hundred thousand, so one row's memory does for all
 	for _, key := range keys {
-		s := t.indexed(key.in(theRows))
+		if !t.load(s, key) {
+			ordered.Abort(errRowGone)
+		}
 		q := Question{Received: t.received(s), key: key, completed: s.Receipt.Completed}
 		if s.Receipt.Found&(LaterCommittee|LaterVersion) != 0 {
 			q.unchecked = t.handIn(key).unchecked
@@ -162,7 +165,8 @@ type Answers struct {
 // Settle records the fates that some answers decide, and why a receipt waits if there is no more to be done for it.
 // It returns the questions that are left, and the fates that are news, so that two syncs at once do not both report one.
 func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
-	for _, q := range a.Questions {
+	s := new(Sale)
+	for i, q := range a.Questions {
 		fate := q.Fate(t.Roster)
 		if fate == protocol.OK {
 			if open = append(open, q); q.Due() || q.waits() == q.Waits {
@@ -170,9 +174,11 @@ func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 			}
 			q.Waits = q.waits()
 		}
-		s := t.asked(q)
+		if fate != protocol.OK && news == nil {
+			news = make([]Received, 0, len(a.Questions)-i)
+		}
 		switch {
-		case s == nil || !t.judge(s).Open:
+		case !t.asked(s, q) || !t.judge(s).Open:
 		case fate == Paid && s.Marks&(Unseen|Recalled) == Unseen: // A paid receipt is kept so that it cannot be shown again, and this one cannot be.
 			t.remove(s)
 			s.Answer = Answer{Fate: fate, Stamp: a.Stamp}
@@ -193,17 +199,18 @@ func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 	return open, news
 }
 
-// asked finds a question's row, whose date the statement may have corrected meanwhile.
-func (t *Table) asked(q *Question) *Sale {
-	if s := t.get(q.key); s != nil {
-		return s
+// asked loads a question's row, whose date the statement may have corrected meanwhile.
+func (t *Table) asked(into *Sale, q *Question) (found bool) {
+	if t.load(into, q.key) {
+		return true
 	}
 	for s := range t.under(spendKey(byNumber, q.SpendID)...) {
 		if s.Number == q.key.Number {
-			return s
+			*into = *s
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
 func (t *Table) decide(s *Sale, q *Question, a Answer) {

@@ -172,10 +172,15 @@ func decode(value []byte, walk func(*codec.Codec)) {
 
 // get returns nil if there is no such row.
 func (t *Table) get(k Key) *Sale {
-	if s := (&Sale{Key: k}); t.read(k.in(theRows), s.walk) {
+	if s := new(Sale); t.load(s, k) {
 		return s
 	}
 	return nil
+}
+
+func (t *Table) load(into *Sale, k Key) (found bool) {
+	*into, t.buffer = Sale{Key: k}, k.appendTo(append(t.buffer[:0], theRows))
+	return t.read(t.buffer, into.walk)
 }
 
 // all yields every row, oldest first.
@@ -203,10 +208,12 @@ func (t *Table) under(prefix ...byte) iter.Seq[*Sale] {
 	}
 }
 
+var errRowGone = fmt.Errorf("%w (an index names a row that is gone)", ordered.ErrCorrupt)
+
 func (t *Table) indexed(key []byte) *Sale {
 	s := t.get(keyAt(key))
 	if s == nil {
-		ordered.Abort(fmt.Errorf("%w (an index names a row that is gone)", ordered.ErrCorrupt))
+		ordered.Abort(errRowGone)
 	}
 	return s
 }
