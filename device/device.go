@@ -69,6 +69,7 @@ type Device struct {
 	mu         sync.Mutex
 	unreadable error // why the storage's records could not be loaded
 	damage     int   // see ListUnreadable
+	nested     bool  // it works within Together, so the table is not saved yet
 	state
 }
 
@@ -142,7 +143,7 @@ func (d *Device) do(operation func() error) error {
 	if err := d.save(); err != nil {
 		return err
 	}
-	if refusal == nil {
+	if refusal == nil && !d.nested {
 		d.moveNames()
 		d.followTable()
 	}

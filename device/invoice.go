@@ -32,8 +32,13 @@ const minute = 60_000
 func (d *Device) Invoice(amount protocol.Amount) (string, error) {
 	return get(d, func() (string, error) {
 		d.openStall()
-		return d.singleInvoice(d.newRef(), amount, 0)
+		return d.singleInvoice(d.newRef(), amount, 0, d.ledgerTime())
 	})
+}
+
+// InvoiceAgain asks for what is due on a bill that the device made earlier.
+func (d *Device) InvoiceAgain(ref string, due protocol.Amount, round int, made protocol.Time) (string, error) {
+	return get(d, func() (string, error) { return d.singleInvoice(ref, due, round, made) })
 }
 
 func (d *Device) newRef() string {
@@ -42,10 +47,10 @@ func (d *Device) newRef() string {
 	return sales.NewRef(d.Device, d.Heard.Time, binary.BigEndian.Uint32(random[:]), tillTag(d.Key[:]))
 }
 
-func (d *Device) singleInvoice(ref string, due protocol.Amount, round int) (string, error) {
+func (d *Device) singleInvoice(ref string, due protocol.Amount, round int, made protocol.Time) (string, error) {
 	uri, err := d.invoice(due)
 	ref, _ = sales.WithDue(ref, due, round)
-	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(ref), d.roster.Epoch()+1, d.ledgerTime()/minute), err
+	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(ref), d.roster.Epoch()+1, made/minute), err
 }
 
 // StandingInvoice asks for any number of payments, as a printed fare does. It has no reference.

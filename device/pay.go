@@ -92,6 +92,11 @@ func (b Bill) entry(date int64) protocol.Entry {
 	return e
 }
 
+// Check says why the device could not pay a bill, whatever credit it had.
+func (d *Device) Check(bill Bill) error {
+	return d.do(func() error { return cmp.Or(d.usable(), d.checkEntry(new(bill.entry(0)), bill.Ref)) })
+}
+
 // Unpaid looks for earlier payments towards a request, as ParseInvoice has read it.
 func (d *Device) Unpaid(request Bill) (sales.Unpaid, error) {
 	return get(d, func() (u sales.Unpaid, err error) {

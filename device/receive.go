@@ -106,7 +106,7 @@ func (d *Device) askForRest(c *sales.Collected) {
 	if _, fits := sales.WithDue(c.Ref, c.Due, c.Round); !fits || sales.TillOf(c.Ref) != d.Device {
 		c.Ref, c.Round = d.newRef(), 0
 	}
-	if rest, err := d.singleInvoice(c.Ref, c.Due, c.Round); err == nil {
+	if rest, err := d.singleInvoice(c.Ref, c.Due, c.Round, d.ledgerTime()); err == nil {
 		c.Rest = rest
 	}
 }

@@ -27,13 +27,15 @@ type Summary struct {
 	Lacks, Behind bool
 	// Since is 0 if the device keeps the whole history. Otherwise only the nodes have all that was confirmed up to then.
 	Since protocol.Time
+	// Standing has the device's standing orders.
+	Standing []sales.Standing
 }
 
 // Summary needs no network.
 func (a Account) Summary() (Summary, error) {
 	return device.FromTable(a.Device, func(t *sales.Table) Summary {
 		heard := t.LastHeard()
-		return Summary{heard, t.Balance(heard), t.Arriving, t.Lacks(), t.Behind != 0, t.Floor.At}
+		return Summary{heard, t.Balance(heard), t.Arriving, t.Lacks(), t.Behind != 0, t.Floor.At, t.Standing()}
 	})
 }
 

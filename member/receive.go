@@ -43,6 +43,34 @@ func (a Account) Receive(receipt *protocol.Receipt, at sales.Counter) (Verdict, 
 	return verdictOn(taken), nil
 }
 
+// BillPaid returns the reference of the single request that the receipt pays towards, or "".
+func (v Verdict) BillPaid() string {
+	if !sales.NamesTill(v.Ref) || v.Unasked || v.Own || v.Refund != (protocol.SpendID{}) {
+		return ""
+	}
+	return sales.FirstRef(v.Ref)
+}
+
+// An Answer is a Verdict as scripts read it.
+type Answer struct {
+	sales.Received
+	Outcome Outcome          `json:"outcome"`
+	Request *sales.Collected `json:"request,omitzero"`
+	Surplus bool             `json:"surplus,omitzero"`
+	Unasked bool             `json:"unasked,omitzero"`
+	Price   protocol.Amount  `json:"price,omitzero"`
+	Own     bool             `json:"own,omitzero"`
+}
+
+// Answer fails for a receipt that may be forged, or taken before, or pay somebody else. It is kept, but a script must not take it for payment.
+func (v Verdict) Answer() (Answer, error) {
+	if v.Doubt == sales.Unchecked || v.Doubt == sales.MaybeOld && !(v.Why == sales.WrongTill && v.OtherTill) {
+		return Answer{}, v.Received.Doubt()
+	}
+	v.Entry = v.Spelt()
+	return Answer{v.Received, v.Outcome, v.Bill, v.Surplus(), v.Unasked, v.Price, v.Own}, nil
+}
+
 // OnScreen is what a seller has been told of a receipt.
 type OnScreen struct {
 	Ticket  sales.Ticket

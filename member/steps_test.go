@@ -45,6 +45,9 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 	case "syncs":
 		var r client.Exchanged
 		r, err = p.Sync(w.Context(), w.client(), client.Plan{Lines: 100, Why: client.Urgent})
+		if slices.Contains(s, "quietly") {
+			return nil, err
+		}
 		for _, r := range slices.Concat(r.Settled.Paid, r.Settled.Refused) {
 			say(r.Progress, r.Amount, r.Why)
 		}
@@ -90,7 +93,7 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 	case "dismisses":
 		err = d.Seen(fixture.Must(d.Notices()))
 	default:
-		w.Fatalf("there is no step %q", s[1])
+		return w.trade(p, s)
 	}
 	return said, err
 }

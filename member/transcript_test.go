@@ -59,6 +59,7 @@ type phone struct {
 	memory *device.Memory
 	skew   time.Duration
 	window int
+	told   sales.Place
 }
 
 func (p *phone) restart() *device.Memory {

@@ -41,7 +41,7 @@ func (t *Table) editBill(to protocol.AccountID, ref string, edit func(*bill)) {
 	b, key := bill{made: max(0, t.Now)}, billKey(to, ref)
 	found := t.read(key, b.walk)
 	if edit(&b); !found && len(b.prices) == 0 { // a printed code stays in use
-		t.store.Put(append(keyOf(toForget, uint64(b.made), 1), key...), nil)
+		t.store.Put(forgetBillKey(b, to, ref), nil)
 		t.rows++
 	}
 	t.write(key, b.walk)

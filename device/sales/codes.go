@@ -10,6 +10,9 @@ const (
 	NoReceipt       protocol.Code = "no_receipt"
 )
 
+// BadCursor is the refusal of a place in a list that the device did not give, or no longer has.
+const BadCursor protocol.Code = "bad_cursor"
+
 // Why a receipt is Pending. Protocol's UnknownCommittee, RolledBackGrant and NewerVersion are reasons too.
 const (
 	ReceiptExpired  protocol.Code = "receipt_expired"

@@ -13,6 +13,9 @@ import (
 const (
 	theHead      = 'A'
 	theAccount   = 'B'
+	theStanding  = 'C' // by ID; the first screen reads them, so they lie beside the head
+	theIssued    = 'd' // by FirstRef
+	theEvents    = 'e' // by Place
 	theForgotten = 'g' // by device
 	theHandIns   = 'h' // by Key.Number
 	theMemos     = 'k'
@@ -20,17 +23,20 @@ const (
 	theRows      = 'r'
 	theTotals    = 't' // by quarter of an hour
 	theRivals    = 'v'
+	theOutbox    = 'y' // by Place
 
-	byBill     = 'b' // the payee and the FirstRef; the bill's own row has no more than that
-	byOriginal = 'f' // refunds, by the spend that they pay back
-	byNumber   = 'i' // a spend's device and number, or the height of any other movement
-	laterParts = 'm'
-	byPayer    = 'o' // open receipts, by the payer's account
-	troubled   = 'p' // open receipts that are pending, or wait
-	stretched  = 's' // open receipts with stretches
-	refusals   = 'u'
-	toForget   = 'w' // settled rows and bills, by the ledger's time
-	toLapse    = 'x' // paid receipts, likewise
+	byBill      = 'b' // the payee and the FirstRef; the bill's own row has no more than that
+	byOriginal  = 'f' // refunds, by the spend that they pay back
+	byNumber    = 'i' // a spend's device and number, or the height of any other movement
+	byBillName  = 'j' // the FirstRef of an issued bill
+	laterParts  = 'm'
+	byPayer     = 'o' // open receipts, by the payer's account
+	troubled    = 'p' // open receipts that are pending, or wait
+	unpaidBills = 'q' // issued bills, by date and FirstRef
+	stretched   = 's' // open receipts with stretches
+	refusals    = 'u'
+	toForget    = 'w' // settled rows and bills, by the ledger's time
+	toLapse     = 'x' // paid receipts, likewise
 )
 
 const (
@@ -166,6 +172,7 @@ func (t *Table) entries(s *Sale, v Verdict) (e [7]entry) {
 
 // file replaces a row, and all that is derived from it. Either may be nil. It is the only writer of rows.
 func (t *Table) file(old *Sale, was Verdict, s *Sale, is Verdict) {
+	t.note(old, was, s, is)
 	before := t.entries(old, was)
 	for i, e := range t.entries(s, is) {
 		moved := !bytes.Equal(e.key, before[i].key)

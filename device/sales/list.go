@@ -235,7 +235,7 @@ func (t *Table) Troubled(limit int) []*Payment {
 
 // Payment finds a payment by its ID, or returns nil.
 func (t *Table) Payment(id string) *Payment {
-	spend, err := protocol.ParseSpend(strings.TrimRight(id, "b"))
+	spend, err := protocol.ParseSpend(withoutAlias(id))
 	if words := strings.Split(id, "-"); err != nil && len(words) == 3 {
 		spend.Seq, _ = strconv.ParseUint(words[1], 10, 64) // the height
 	}

@@ -100,8 +100,12 @@ func (s *Sale) ID() string {
 	if s.Kind != protocol.MovedBySpend {
 		return fmt.Sprintf("%s-%d-%d%s", s.Kind, s.Line.Stamp.Height, s.Seq, strings.Repeat("b", s.Alias))
 	}
-	return fmt.Sprintf("%d:%d%s", s.Device, s.Seq, strings.Repeat("b", s.Alias))
+	return spendName(s.SpendID) + strings.Repeat("b", s.Alias)
 }
+
+func spendName(id protocol.SpendID) string { return fmt.Sprintf("%d:%d", id.Device, id.Seq) }
+
+func withoutAlias(id string) string { return strings.TrimRight(id, "b") }
 
 // same reports whether two rows tell of one spend.
 func (s *Sale) same(o *Sale) bool {

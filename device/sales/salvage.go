@@ -14,7 +14,7 @@ import (
 // It takes only what cannot be fetched again. The table then counts as having lost rows, since it may have.
 func Salvage(damaged ordered.Store) func(*Table) {
 	found := map[byte]map[string][]byte{}
-	for _, kind := range []byte{theHead, theRows, theHandIns, theRivals, theMemos, theForgotten, byBill} {
+	for _, kind := range []byte{theHead, theRows, theHandIns, theRivals, theMemos, theForgotten, byBill, theIssued, theEvents, theOutbox, theStanding} {
 		found[kind] = readAround(damaged, kind)
 	}
 	if store, ok := damaged.(ordered.Scavenger); ok {
@@ -59,13 +59,22 @@ func Salvage(damaged ordered.Store) func(*Table) {
 			t.last = max(t.last, s.Number%ownNumbers)
 		}
 		t.doubtOpen()
-		for _, kind := range []byte{theHandIns, theRivals, theMemos, theForgotten} {
+		for _, kind := range []byte{theHandIns, theRivals, theMemos, theForgotten, theEvents, theOutbox, theStanding} {
 			for _, key := range slices.Sorted(maps.Keys(found[kind])) {
 				if t.store.Put([]byte(key), found[kind][key]); kind == theHandIns {
 					number, _ := firstNumber([]byte(key))
 					t.last = max(t.last, number)
 				}
 			}
+		}
+		var old head
+		if codec.Decode(found[theHead][string(theHead)], old.walk) == nil {
+			t.following = old.following
+		}
+		for _, key := range slices.Sorted(maps.Keys(found[theIssued])) {
+			var b Issued
+			decode(found[theIssued][key], b.walk)
+			t.fileIssued(&b)
 		}
 	}
 }

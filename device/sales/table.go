@@ -44,6 +44,7 @@ type Table struct {
 	store  ordered.Writer
 	opened []byte // the head as it was found
 	added  int    // rows, in this transaction
+	news   changes
 	buffer []byte
 }
 
@@ -72,6 +73,7 @@ type head struct {
 	lostVersion uint64 // the first after that
 	lostBilled  int64  // no payment of a later request was among those rows
 	Statement
+	following
 }
 
 const (
@@ -93,6 +95,7 @@ func (h *head) walk(c *codec.Codec) {
 	codec.Signed(c, &h.lostAt)
 	codec.Signed(c, &h.Billed, &h.lostBilled)
 	h.Statement.walk(c)
+	h.following.walk(c)
 }
 
 // Open begins work on the table in a store. The caller must Close it before the transaction ends.
@@ -115,6 +118,7 @@ func Open(store ordered.Writer, c Context) *Table {
 
 // Close ends the work.
 func (t *Table) Close() {
+	t.tell()
 	if t.buffer = codec.Append(t.buffer[:0], t.head.walk); !bytes.Equal(t.buffer, t.opened) {
 		t.store.Put([]byte{theHead}, t.buffer)
 	}

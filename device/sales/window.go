@@ -19,6 +19,7 @@ func (t *Table) expired(at protocol.Time) bool {
 
 // Tidy drops some of what the table no longer needs. It does a little more work than the transaction has made, so the table stays level.
 func (t *Table) Tidy() {
+	t.reviewBills() // so that they remember a payment which is old enough to be dropped as soon as it is heard of
 	work := 1000 + 3*t.added
 	for key := range t.store.Ascend(ordered.Prefix([]byte{toLapse})) {
 		if at, _ := firstNumber(key); work == 0 || !t.expired(protocol.Time(at)) {
@@ -36,7 +37,7 @@ func (t *Table) Tidy() {
 		}
 		if t.store.Delete(key); rest[0] == 0 {
 			t.forget(t.indexed(rest))
-		} else if to, ref := splitBillKey(rest[2:]); t.glance(to, ref).parts == 0 { // or else it goes with them
+		} else if to, ref := splitBillKey(rest[2:]); t.glance(to, ref).parts == 0 && !t.awaits(ref) { // or else it goes with them
 			t.forgetBill(to, ref)
 		}
 		work--
@@ -106,9 +107,16 @@ func (t *Table) forgetBill(to protocol.AccountID, ref string) {
 	var b bill
 	if key := billKey(to, ref); t.read(key, b.walk) {
 		t.store.Delete(key)
-		t.store.Delete(append(keyOf(toForget, uint64(b.made), 1), key...))
+		t.store.Delete(forgetBillKey(b, to, ref))
 		t.rows--
 	}
+	if to == t.Account {
+		t.forgetIssued(ref)
+	}
+}
+
+func forgetBillKey(b bill, to protocol.AccountID, ref string) []byte {
+	return append(keyOf(toForget, uint64(b.made), 1), billKey(to, ref)...)
 }
 
 func (t *Table) raiseFloor(to Line) {

@@ -1,0 +1,292 @@
+package sales
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Stage says how far a payment, or an issued bill, has got. It is the word that a shop is given.
+type Stage string
+
+const (
+	IsPending   Stage = "pending"
+	IsAccepted  Stage = "accepted" // on a good receipt, which the committee has yet to confirm
+	IsConfirmed Stage = "confirmed"
+	IsRefused   Stage = "refused"
+
+	// Only a bill has these.
+	IsOpen      Stage = "open"
+	IsPartial   Stage = "partial"
+	IsRefunded  Stage = "refunded"
+	IsCancelled Stage = "cancelled"
+)
+
+func (p Progress) stage() Stage { return [...]Stage{IsAccepted, IsConfirmed, IsRefused, IsPending}[p] }
+
+// Unpaid reports whether a seller is still waiting for a bill's money.
+func (s Stage) Unpaid() bool {
+	return s == IsOpen || s == IsPartial || s == IsPending || s == IsRefused
+}
+
+// An Issued bill is a request that its seller follows until it is paid, however long that takes. One with a name of the seller's own is kept for good.
+type Issued struct {
+	ID    string          `json:"id"` // that name, or else Ref
+	State Stage           `json:"state"`
+	Asked protocol.Amount `json:"asked"` // 0 leaves it to the payer
+	// Paid is accepted or confirmed. Refunds are not taken off it.
+	Paid      protocol.Amount `json:"paid"`
+	Confirmed protocol.Amount `json:"confirmed"`
+	Pending   protocol.Amount `json:"pending"`
+	Refunded  protocol.Amount `json:"refunded"`
+	Due       protocol.Amount `json:"due"`
+	Note      string          `json:"note,omitzero"`
+	Made      protocol.Time   `json:"made"`
+	Ref       string          `json:"ref"`
+	Payments  []Transfer      `json:"payments"`
+
+	cancelled bool
+	met       bool            // enough has been paid
+	early     protocol.Amount // what was refunded before that, and so had to be paid again
+}
+
+// A Transfer is a payment, as a shop is told of it.
+type Transfer struct {
+	ID       string              `json:"id"`
+	Kind     protocol.Movement   `json:"kind"`
+	State    Stage               `json:"state"`
+	Why      protocol.Code       `json:"why,omitzero"`
+	From     *protocol.AccountID `json:"from,omitzero"` // nil if its receipt may be forged
+	To       protocol.AccountID  `json:"to"`
+	Amount   protocol.Amount     `json:"amount"`
+	Refunded protocol.Amount     `json:"refunded,omitzero"` // in a bill
+	Ref      string              `json:"ref,omitzero"`      // outside one
+	RefundOf string              `json:"refund_of,omitzero"`
+
+	line Line // where it was confirmed, if it was
+}
+
+func (b *Issued) walk(c *codec.Codec) {
+	codec.Blob(c, &b.Ref)
+	walkUnless(c, &b.ID, b.Ref)
+	walkUnless(c, &b.State, IsConfirmed)
+	codec.Blob(c, &b.Note)
+	codec.Signed(c, &b.Asked, &b.Paid, &b.Confirmed, &b.Pending, &b.Refunded, &b.Due, &b.early)
+	codec.Signed(c, &b.Made)
+	c.Flags(&b.cancelled, &b.met)
+	if codec.List(c, &b.Payments, math.MaxInt32, (*Transfer).walk); b.Payments == nil {
+		b.Payments = []Transfer{}
+	}
+}
+
+func (p *Transfer) walk(c *codec.Codec) {
+	for _, text := range []*string{&p.ID, &p.Ref, &p.RefundOf} {
+		codec.Blob(c, text)
+	}
+	walkUnless(c, &p.Kind, protocol.MovedBySpend)
+	walkUnless(c, &p.State, IsConfirmed)
+	codec.Blob(c, &p.Why)
+	codec.Optional(c, &p.From, func(from *protocol.AccountID, c *codec.Codec) { codec.Number(c, from) })
+	codec.Number(c, &p.To)
+	codec.Signed(c, &p.Amount, &p.Refunded)
+	p.line.Stamp.Walk(c)
+	codec.Signed(c, &p.line.At)
+}
+
+func (t *Table) transfer(s *Sale, v Verdict) Transfer {
+	p := Transfer{ID: s.ID(), Kind: s.Kind, State: v.Progress.stage(), To: s.To, Amount: s.Amount}
+	switch {
+	case v.Progress != Confirmed:
+		p.Why = OfPayer(v.Why)
+	case v.Listed:
+		p.line = s.Line
+	default:
+		p.line = Line{s.Answer.Stamp, s.Answer.At}
+	}
+	if v.Listed || !s.Has(Shown) || !t.received(s).Anonymous() {
+		p.From = new(s.From)
+	}
+	return p
+}
+
+func issuedKey(ref string) []byte  { return append([]byte{theIssued}, ref...) }
+func billNameKey(id string) []byte { return append([]byte{byBillName}, id...) }
+
+func (b *Issued) unpaidKey() []byte { return append(keyOf(unpaidBills, uint64(b.Made)), b.Ref...) }
+
+// lastSaid returns a bill as it was when its payments last changed, or nil.
+func (t *Table) lastSaid(ref string) *Issued {
+	if b := new(Issued); t.issues && t.read(issuedKey(ref), b.walk) {
+		return b
+	}
+	return nil
+}
+
+// Issue makes a bill of one of the device's requests, under a name unless that is empty. It does nothing if there is such a bill.
+func (t *Table) Issue(id, ref string, asked protocol.Amount) *Issued {
+	if t.Issued(cmp.Or(id, ref)) == nil {
+		t.Version++
+		t.Ask(t.Account, ref, asked, "")
+		b := &Issued{ID: cmp.Or(id, ref), State: IsOpen, Asked: asked, Due: asked, Note: t.bill(t.Account, ref).note, Made: max(0, t.Now), Ref: ref}
+		t.fileIssued(b)
+		t.news.bills = append(t.news.bills, ref) // it may be paid already
+	}
+	return t.Issued(cmp.Or(id, ref))
+}
+
+func (t *Table) fileIssued(b *Issued) {
+	t.issues = true
+	if t.write(issuedKey(b.Ref), b.walk); b.ID != b.Ref {
+		t.store.Put(billNameKey(b.ID), []byte(b.Ref))
+	}
+	if b.State.Unpaid() {
+		t.store.Put(b.unpaidKey(), nil)
+	} else {
+		t.store.Delete(b.unpaidKey())
+	}
+}
+
+// Issued finds a bill by its ID or its Ref, and adds it up. It returns nil if there is none.
+func (t *Table) Issued(id string) *Issued {
+	if len(id) >= ordered.MaxKey {
+		return nil
+	} else if b := t.lastSaid(cmp.Or(string(t.store.Get(billNameKey(id))), id)); b != nil {
+		return t.reckon(*b)
+	}
+	return nil
+}
+
+// Cancel stops waiting for a bill that is unpaid. Its request can still be paid.
+func (t *Table) Cancel(id string) *Issued {
+	if b := t.Issued(id); b != nil && b.State.Unpaid() {
+		b = t.lastSaid(b.Ref)
+		t.Version, b.cancelled = t.Version+1, true
+		t.fileIssued(b)
+		t.news.bills = append(t.news.bills, b.Ref)
+		t.store.Put(forgetBillKey(t.bill(t.Account, b.Ref), t.Account, b.Ref), nil) // it may have been passed over
+	}
+	return t.Issued(id)
+}
+
+// UnpaidBills lists up to limit of them, newest first. If there are more, it also returns where to go on.
+func (t *Table) UnpaidBills(after []byte, limit int) (list []*Issued, next []byte) {
+	from, to := ordered.Prefix([]byte{unpaidBills})
+	if len(after) > 0 {
+		to = append([]byte{unpaidBills}, after...)
+	}
+	for key := range t.store.Descend(from, to) {
+		if len(list) == limit {
+			return list, list[limit-1].unpaidKey()[1:]
+		}
+		_, ref := firstNumber(key)
+		if b := t.lastSaid(string(ref)); b != nil {
+			list = append(list, t.reckon(*b))
+		}
+	}
+	return list, nil
+}
+
+// reckon brings a bill up to date. It remembers the payments that were confirmed, since their rows leave the window.
+func (t *Table) reckon(b Issued) *Issued {
+	parts, present := t.income(b.Ref), map[string]bool{}
+	var payments []Transfer
+	for i, kept := range t.lessRefunds(parts) {
+		p := t.transfer(kept.Sale, t.judge(kept.Sale))
+		p.Refunded = parts[i].amount - kept.amount
+		if payments = append(payments, p); p.From != nil { // a forgery must not hide the payment whose number it has
+			present[spendName(kept.SpendID)] = true
+		}
+	}
+	b.Payments = slices.DeleteFunc(slices.Clone(b.Payments), func(p Transfer) bool { return p.line == Line{} || present[withoutAlias(p.ID)] })
+	for i := range b.Payments {
+		p := &b.Payments[i]
+		p.State, p.Why = t.stageOfOld(p.line)
+	}
+	b.Payments = append(b.Payments, payments...)
+	b.addUp()
+	return &b
+}
+
+// stageOfOld judges a payment that was once confirmed, and that the table no longer lists.
+func (t *Table) stageOfOld(line Line) (Stage, protocol.Code) {
+	switch {
+	case t.Roster.OnPath(line.Stamp), line.At <= t.Floor.At:
+		return IsConfirmed, protocol.OK
+	case !t.whole():
+		return IsPending, ConfirmedBeforeLoss
+	}
+	return IsRefused, ConfirmedBeforeLoss
+}
+
+func (s Statement) whole() bool { return s.Behind == 0 && !s.Lacks() }
+
+func (b *Issued) addUp() {
+	sums, enough := map[Stage]protocol.Amount{}, max(1, b.Asked)
+	var ofParts protocol.Amount
+	b.Refunded = 0
+	for _, p := range b.Payments {
+		sums[p.State] = min(sums[p.State]+p.Amount, protocol.MaxAmount)
+		if b.Refunded += p.Refunded; p.Amount < enough {
+			ofParts += p.Refunded
+		}
+	}
+	if !b.met {
+		b.early = ofParts
+	}
+	b.Confirmed, b.Paid, b.Pending = sums[IsConfirmed], sums[IsConfirmed]+sums[IsAccepted], sums[IsPending]
+	enough += b.early
+	b.met, b.Due = b.Paid >= enough, max(0, b.Asked+b.early-b.Paid-b.Pending)
+	switch {
+	case b.met && b.Refunded >= b.Paid:
+		b.State = IsRefunded
+	case b.Confirmed >= enough:
+		b.State = IsConfirmed
+	case b.met:
+		b.State = IsAccepted
+	case b.cancelled:
+		b.State, b.Due = IsCancelled, 0
+	case b.Paid+b.Pending >= enough:
+		b.State = IsPending
+	case sums[IsRefused] > 0:
+		b.State = IsRefused
+	case b.Paid > b.early:
+		b.State = IsPartial
+	default:
+		b.State = IsOpen
+	}
+}
+
+// review files what has become of a bill, and tells of it if that is news.
+func (t *Table) review(ref string) {
+	was := t.lastSaid(ref)
+	if was == nil {
+		return
+	}
+	b := t.reckon(*was)
+	t.fileIssued(b)
+	t.doubts = t.doubts || b.State == IsPending && !t.whole()
+	same := func(p, q Transfer) bool { return p.State == q.State && p.Refunded == q.Refunded }
+	byID := func(list []Transfer) []Transfer {
+		return slices.SortedFunc(slices.Values(list), func(p, q Transfer) int { return cmp.Compare(p.ID, q.ID) })
+	}
+	if b.State != was.State || !slices.EqualFunc(byID(b.Payments), byID(was.Payments), same) {
+		b.Payments = b.Payments[max(0, len(b.Payments)-paymentsInAnEvent):]
+		t.emit(Event{Type: "bill." + string(b.State), Bill: b})
+	}
+}
+
+// forgetIssued drops a bill that has no name, when its request is forgotten.
+func (t *Table) forgetIssued(ref string) {
+	if b := t.lastSaid(ref); b != nil && b.ID == ref && !b.State.Unpaid() {
+		t.store.Delete(issuedKey(ref))
+	}
+}
+
+func (t *Table) awaits(ref string) bool {
+	b := t.lastSaid(ref)
+	return b != nil && b.State.Unpaid()
+}

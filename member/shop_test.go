@@ -1,0 +1,136 @@
+package member_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// trade carries out the steps about bills and events.
+func (w *world) trade(p *phone, s step) (said []string, err error) {
+	var bill member.Issued
+	switch s[1] {
+	case "bills":
+		bill, err = p.Issue(s.after("named"), s.amount(), "")
+	case "finds":
+		if bill, err = p.Issued(s[2]); w.requests[s[2]].Reference != "" {
+			bill, err = p.Issued(w.requests[s[2]].Reference)
+		}
+	case "cancels":
+		bill, err = p.Cancel(s[2])
+	case "awaits":
+		for cursor, more := "", true; more; {
+			page := fixture.Must(p.Unpaid(cursor, 2))
+			for _, b := range page.Bills {
+				said = append(said, b.Due.String())
+			}
+			cursor, more = page.Cursor, page.Cursor != ""
+		}
+	case "opens":
+		draft := fixture.Must(p.Read(w.requests[s[2]].Text))
+		said = []string{draft.Amount.String(), map[bool]string{true: "unsure"}[draft.Unsure]}
+	case "orders", "stops", "resumes", "honours":
+		return w.stand(p, s)
+	case "listens":
+		err = p.Listen(false)
+	case "tells":
+		var events []member.Event
+		events, err = p.Events(p.told, 100)
+		for _, e := range events {
+			said, p.told = append(said, e.Type), e.Place
+		}
+	default:
+		w.Fatalf("there is no step %q", s[1])
+	}
+	if err != nil || bill.Issued == nil {
+		return said, err
+	} else if name := s.after("as"); name != "" {
+		w.requests[name] = member.Request{Text: bill.Link, Amount: bill.Due, Reference: bill.Ref}
+	}
+	return []string{string(bill.State), bill.Paid.String(), map[bool]string{true: "repeated"}[bill.Repeated]}, nil
+}
+
+func (w *world) shop() *phone {
+	for _, line := range []string{"open shop 100.00 till", "open ana 100.00 phone", "till bills 9.00 named a as q", "phone pays q as r"} {
+		w.play(strings.Fields(line))
+	}
+	require.NoError(w, w.phones["till"].Listen(true))
+	return w.phones["till"]
+}
+
+func TestASaleThatIsKilledAnywhereHasEachEventOnce(t *testing.T) {
+	sell := func(w *world, a member.Account) {
+		a.Device.Together(func(d *device.Device) {
+			_, _ = member.Account{Device: d}.Issue("b", 1_00, "")
+			_, _ = member.Account{Device: d}.Receive(w.receipts["r"], sales.Counter{})
+		})
+		_, _ = a.Sync(t.Context(), w.client(), client.PlanSync(a.Device, client.Urgent))
+	}
+	killAtEachWrite(t, (*world).shop, sell, func(w *world, till *phone) {
+		sell(w, till.Account)
+		require.Equal(t, "bill.accepted bill.confirmed", w.play(step{"till", "tells"}))
+		require.Len(t, fixture.Must(till.Outbox(sales.Place{}, 10)), 2)
+		require.Equal(t, "1.00", w.play(step{"till", "awaits"}))
+		require.Empty(t, w.play(step{"till", "warns"}), "the table must not seem to have lost rows")
+	})
+}
+
+func TestSalesThatAreTakenTogetherShareOneCommit(t *testing.T) {
+	till := newWorld(t).shop()
+	generation := func() (n uint64) {
+		require.NoError(t, till.memory.Rows.View(func(r ordered.Reader) error { n = r.Generation(); return nil }))
+		return n
+	}
+	before := generation()
+	till.Device.Together(func(d *device.Device) {
+		for i := range 50 {
+			fixture.Must(member.Account{Device: d}.Issue(fmt.Sprint(i), 1_00, ""))
+		}
+	})
+	require.Equal(t, before+1, generation())
+	require.Len(t, fixture.Must(till.Unpaid("", 100)).Bills, 51)
+}
+
+func TestBillsAndEventsAreSalvagedFromADamagedTable(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	for _, line := range []string{"phone syncs", "till syncs", "till bills 2.00 named b as q2", "phone pays q2", "phone syncs"} {
+		w.play(strings.Fields(line))
+	}
+	salvage := sales.Salvage(till.memory.Rows)
+	till.memory.Rows = nil
+	require.NoError(t, till.Device.Table(func(t *sales.Table) error { salvage(t); return nil }))
+	require.Equal(t, "confirmed 9.00", w.play(step{"till", "finds", "a"}))
+	require.Equal(t, "2.00", w.play(step{"till", "awaits"}))
+	w.play(step{"till", "syncs"})
+	require.Equal(t, "bill.confirmed bill.confirmed", w.play(step{"till", "tells"}))
+	require.Len(t, fixture.Must(till.Outbox(sales.Place{}, 10)), 2)
+}
+
+func TestALinkIsReadWholeOrNotAtAll(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	for _, address := range []string{"wallet.example", "javascript:alert(1)", "https://wallet.example/#pay"} {
+		require.Error(t, till.SetWallet(address))
+	}
+	require.NoError(t, till.SetWallet("https://wallet.example"))
+	require.NoError(t, w.client().FetchName(t.Context(), till.Device))
+	bill := fixture.Must(till.Issue("hay", 240_00, "#bill/ & más <b>"))
+	require.True(t, strings.HasPrefix(bill.Link, "https://wallet.example/#bill/"), bill.Link)
+	draft := fixture.Must(w.phones["phone"].Read(bill.Link[:72] + "\r\n" + bill.Link[72:]))
+	require.Equal(t, []any{bill.Ref, protocol.Amount(240_00), "#bill/ & más <b>", "shop"}, []any{sales.FirstRef(draft.Ref), draft.Amount, draft.Note, draft.Payee})
+	for end := range bill.Link {
+		_, err := w.phones["phone"].Read(bill.Link[:end])
+		require.Equal(t, device.BadInvoice, protocol.CodeOf(err))
+	}
+}

@@ -1,0 +1,105 @@
+package member_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// stand carries out the steps about standing orders.
+func (w *world) stand(p *phone, s step) (said []string, err error) {
+	switch s[1] {
+	case "orders":
+		_, repeated, err := p.Order(sales.Schedule{ID: s.after("named"), To: w.accounts[s[2]], Amount: s.amount(), Every: s.after("every")}, time.UTC)
+		return []string{map[bool]string{true: "repeated"}[repeated && err == nil]}, err
+	case "stops":
+		return nil, p.CancelStanding(s[2])
+	case "resumes":
+		return nil, p.ResumeStanding(s[2])
+	}
+	paid, err := p.PayStanding(w.Context(), w.client())
+	for _, one := range paid {
+		said = append(said, one.ID)
+	}
+	for _, order := range fixture.Must(p.Standing()) {
+		if order.Why != protocol.OK {
+			said = append(said, fmt.Sprint(order.Due, " of ", order.ID, " ", order.Why))
+		}
+	}
+	return said, err
+}
+
+func TestAStandingOrderKeepsItsDayOfTheMonth(t *testing.T) {
+	for schedule, want := range map[sales.Schedule]string{
+		{Every: "month", First: "2027-12-31"}:                         "2027-12-31 2028-01-31 2028-02-29 2028-03-31 2028-04-30",
+		{Every: "quarter", First: "2027-11-30"}:                       "2027-11-30 2028-02-29 2028-05-30 2028-08-30 2028-11-30",
+		{Every: "year", First: "2028-02-29"}:                          "2028-02-29 2029-02-28 2030-02-28 2031-02-28 2032-02-29",
+		{Every: "fortnight", First: "2027-02-20", Last: "2027-03-20"}: "2027-02-20 2027-03-06 2027-03-20",
+	} {
+		require.Equal(t, want, strings.TrimSpace(fmt.Sprintln(schedule.Day(0), schedule.Day(1), schedule.Day(2), schedule.Day(3), schedule.Day(4))))
+	}
+}
+
+func TestABadStandingOrderIsRefused(t *testing.T) {
+	w := newWorld(t)
+	office, _ := w.payroll()
+	refuses := func(code protocol.Code, spoil func(*sales.Schedule)) {
+		s := sales.Schedule{ID: "rent", To: w.accounts["ana"], Amount: 1_00, Every: "month"}
+		spoil(&s)
+		_, _, err := office.Order(s, time.UTC)
+		require.Equal(t, code, protocol.CodeOf(err), "%+v", s)
+	}
+	yesterday := w.live.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)
+	refuses(member.BadSchedule, func(s *sales.Schedule) { s.Every = "monthly" })
+	refuses(member.BadSchedule, func(s *sales.Schedule) { s.First = "2099-02-30" })
+	refuses(member.BadSchedule, func(s *sales.Schedule) { s.Last = "1/2/2099" })
+	refuses(member.BadSchedule, func(s *sales.Schedule) { s.First = yesterday })
+	refuses(member.BadSchedule, func(s *sales.Schedule) { s.Last = yesterday })
+	refuses(protocol.BadAmount, func(s *sales.Schedule) { s.Amount = 0 })
+	refuses(protocol.TooLarge, func(s *sales.Schedule) { s.Ref = strings.Repeat("rent", 50) })
+	refuses(protocol.Malformed, func(s *sales.Schedule) { s.ID = "" })
+	require.Empty(t, fixture.Must(office.Standing()))
+	for i := range member.MaxStanding {
+		refuses(protocol.OK, func(s *sales.Schedule) { s.ID = fmt.Sprint(i) })
+	}
+	refuses(protocol.TooLarge, func(*sales.Schedule) {})
+}
+
+func TestAStandingOrderThatIsKilledAnywherePaysEachDayOnce(t *testing.T) {
+	killAtEachWrite(t, func(w *world) *phone {
+		office, _ := w.payroll()
+		w.play(strings.Fields("office orders ben 10.00 every day named rent"))
+		w.play(step{"wait", "24h"})
+		fixture.Must(w.client().Sync(t.Context(), office.Device, 15_00)) // so that it must fetch for the second
+		return office
+	}, func(w *world, a member.Account) {
+		_, _ = a.PayStanding(t.Context(), w.client())
+	}, func(w *world, office *phone) {
+		w.play(step{"office", "honours"})
+		w.play(step{"office", "syncs"})
+		require.Equal(t, []string{"20.00"}, w.balances("ben"))
+		require.Zero(t, fixture.Must(office.Standing())[0].Due)
+	})
+}
+
+func TestAnOldTableBringsBackNoOrderUnaskedAndPaysNoDayTwice(t *testing.T) {
+	w := newWorld(t)
+	office, _ := w.payroll()
+	w.play(strings.Fields("office orders ben 10.00 every day named rent"))
+	old := office.memory.Clone().Rows
+	for _, line := range []string{"office honours", "office stops rent", "wait 24h", "office syncs"} {
+		w.play(strings.Fields(line))
+	}
+	office.memory.Rows = old
+	require.Equal(t, "2 of rent needs_review", w.play(step{"office", "honours"}))
+	w.play(step{"office", "resumes", "rent"})
+	require.Equal(t, "rent", w.play(step{"office", "honours"}))
+}
