@@ -1,7 +1,11 @@
 package web_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestLong_TheWalletAsksBeforeItPaysTheSameAgain(t *testing.T) {
@@ -19,4 +23,93 @@ func TestLong_TheWalletAsksBeforeItPaysTheSameAgain(t *testing.T) {
 	ada.Press("Pay 12.50 again", "Done")
 	ada.allConfirmed()
 	ada.wantSpends(12_50, 12_50)
+}
+
+func TestLong_ABillsLinkAndPictureOpenTheWalletAndItsSellerSeesItPaid(t *testing.T) {
+	c := up(t)
+	mill, ada := readyMember(t, c, "Mill", 100_00), readyMember(t, c, "Ada", 400_00)
+	mill.phone.Grant("durableStorage", "clipboardReadWrite", "clipboardSanitizedWrite")
+	mill.phone.SetOnline(false)
+	mill.Press("Get paid", "Bills", "New bill")
+	mill.Type("Amount", "24")
+	mill.Type("What is it for", "Flour <b>& oats")
+	mill.Inspect("new-bill")
+	mill.Press("Continue", "Copy the link")
+	mill.See("Copied")
+	link := mill.Eval(`() => navigator.clipboard.readText()`)
+	mill.inspectInBothLanguages("bill", "Copy the link", "Copiar el enlace")
+	mill.Press("Back", "Back")
+	mill.Type("Amount", "6")
+	mill.Inspect("till-with-bills")
+	mill.Press("Show my request")
+	mill.See("Send it as a bill")
+	mill.Inspect("request-with-send")
+	mill.Press("Send it as a bill")
+	mill.Until("the picture", `() => document.querySelector(".bill canvas")`)
+	picture := filepath.Join(t.TempDir(), "bill.png")
+	require.NoError(t, os.WriteFile(picture, []byte(mill.phone.Download(func() { mill.Press("Save the picture") })), 0o600))
+	mill.Press("Back")
+	mill.See("Flour <b>& oats", "24.00", "6.00")
+	mill.inspectInBothLanguages("bills", "may have been paid", "Puede que alguna")
+
+	stranger := c.NewBrowser(t).Open(link)
+	stranger.See("There is no wallet in this browser")
+	stranger.Inspect("bill-with-no-wallet")
+	ada.Page = ada.phone.Open(link[:80])
+	ada.See("cut short")
+	ada.Page = ada.phone.Open(link)
+	ada.See("Check and pay", "Mill", "Name checked", "Flour <b>& oats")
+	ada.Inspect("bill-to-pay")
+	ada.Press("Pay 24.00", "Done", "Pay")
+	ada.Choose(picture)
+	ada.Press("Pay 6.00", "Done")
+	ada.allConfirmed()
+	ada.Page = ada.phone.Open(link)
+	ada.See("See your history")
+	ada.wantSpends(24_00, 6_00)
+
+	mill.Press("Flour")
+	mill.phone.SetOnline(true)
+	mill.See("Paid", "+24.00")
+	mill.Inspect("bill-paid")
+	mill.Press("Back")
+	mill.See("No bill from this device is unpaid")
+}
+
+func TestLong_AStandingOrderIsPaidOnceWhenTheWalletHasSignalAndSaysSoIfItIsNot(t *testing.T) {
+	c := up(t)
+	ada, mill := readyMember(t, c, "Ada", 100_00), c.OpenAccount("Mill", 0).Account
+	order := func(amount, note string) {
+		ada.Press("New standing order")
+		ada.Type("Account number", mill.String())
+		ada.Type("Amount", amount)
+		ada.Type("What is it for", note)
+		ada.Tick("Every week")
+		ada.Inspect("new-standing-order")
+		ada.Press("Continue")
+		ada.See("Only this device")
+		ada.Inspect("check-standing-order")
+		ada.Press("Start, and pay today")
+	}
+	ada.phone.SetOnline(false)
+	ada.Press("Pay", "Standing orders")
+	order("60", "rent")
+	order("50", "field")
+	ada.See("rent", "field", "Not paid")
+	ada.inspectInBothLanguages("standing-orders", "Every week", "Cada semana")
+	ada.phone.Crash()
+	ada.phone.SetOnline(true)
+	ada.reopen()
+	ada.reopen()
+	ada.See("is not paid yet", "enough spending money")
+	ada.allConfirmed()
+	ada.inspectInBothLanguages("standing-order-late", "enough spending money", "dinero para gastar suficiente")
+	ada.Press("See the order")
+	ada.Inspect("standing-order")
+	ada.Press("Stop this standing order")
+	ada.See("New standing order")
+	ada.Press("Back", "Back")
+	ada.allConfirmed()
+	require.NotContains(t, ada.Text(), "not paid yet")
+	require.Len(t, c.Statement(mill), 1)
 }

@@ -29,6 +29,8 @@ type Draft struct {
 	// Of a request that may be paid in part already: how much is known to be, and the most that is left.
 	Earlier protocol.Amount `json:"earlier,omitzero"`
 	Most    protocol.Amount `json:"most,omitzero"`
+	// Unheard says that the bill came as a link, and that another device may have paid it since.
+	Unheard bool `json:"unheard,omitzero"`
 	// Repeats is a payment that was just made, and that the member may be making again by mistake.
 	Repeats *Repeat `json:"repeats,omitzero"`
 	// Attempt is the page's name for the payment, so that pressing its button again cannot pay twice.
@@ -74,13 +76,16 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if err != nil {
 		return Draft{}, err
 	}
+	s.Text, _ = member.RequestIn(s.Text) // Read has checked it
 	w.own.KeepPayee(s.Text, r.To)
 	draft := Draft{Account: r.To, Name: r.Payee, Amount: r.Amount, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, NoteCut: r.NoteCut, Till: r.Till}
 	draft.Stranger = r.Payee == "" && w.device.IsBehind(s.Text)
 	if r.Single {
 		draft.Reference = r.Ref
 	}
-	if r.Earlier > 0 || r.Unsure {
+	if draft.Unheard = r.Afar && r.Unsure && r.Earlier == 0; draft.Unheard {
+		return w.checked(draft)
+	} else if r.Earlier > 0 || r.Unsure {
 		draft.Earlier, draft.Most = r.Earlier, r.Most
 	}
 	if r.Unsure {

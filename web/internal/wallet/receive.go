@@ -88,13 +88,10 @@ func receivedOf(v member.Verdict) Received {
 	r := Received{
 		ID: v.ID, Outcome: v.Outcome, Doubt: v.Doubt, Pending: sales.OfPayer(v.Why), Name: v.Name, Amount: v.Amount, Price: v.Price, From: v.From, Time: v.Time * 1000,
 		Unproven: v.Anonymous(), Unasked: v.Unasked, Refund: v.Refund != protocol.SpendID{}, Own: v.Own, Confirmed: v.Progress == sales.Confirmed,
-		NeedsPayer: v.NeedsPayer, Waits: v.Waits, Again: v.Again, Ticket: Ticket{v.Ticket},
+		NeedsPayer: v.NeedsPayer, Waits: v.Waits, Again: v.Again, Bill: v.BillPaid(), Ticket: Ticket{v.Ticket},
 	}
 	if v.Sum != nil {
 		r.Parts = &Parts{v.Sum.Tally, v.Sum.Next, v.Sum.Claimed}
-	}
-	if sales.NamesTill(v.Ref) && !r.Unasked && !r.Refund && !r.Own {
-		r.Bill = sales.FirstRef(v.Ref)
 	}
 	return r
 }

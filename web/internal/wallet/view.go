@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -55,6 +56,7 @@ type View struct {
 	Funds    *protocol.AccountView         `json:"funds"`
 	Names    map[protocol.AccountID]string `json:"names"`
 	Payments []*Payment                    `json:"payments"`
+	Standing []sales.Standing              `json:"standing"`
 	// Unreadable is why the balance or the payments could not be read, if they could not.
 	Unreadable protocol.Code `json:"unreadable"`
 	// HistoryLacks says that older payments are still to be fetched, with FillHistory.
@@ -96,6 +98,7 @@ func (w *Wallet) View(ctx context.Context, _ None) (View, error) {
 	}
 	v.Balance, v.Arriving, v.Unreadable = summary.Balance, summary.Arriving, protocol.CodeOf(cmp.Or(summaryErr, paymentsErr))
 	v.Payments, v.HistoryLacks, v.HistoryBehind = payments, summary.Lacks, summary.Behind
+	v.Standing = append([]sales.Standing{}, summary.Standing...)
 	return v, nil
 }
 

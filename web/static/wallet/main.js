@@ -1,15 +1,17 @@
 // Draws the wallet, which boot.js has started, and decides which screen an address shows.
 
 import { keepOffline } from "./offline.js";
+import { billElsewhere, bills, newBill, sent } from "./screens/bills.js";
 import { carry, funds } from "./screens/funds.js";
 import { history } from "./screens/history.js";
 import { home } from "./screens/home.js";
 import { install, showDownload } from "./screens/install.js";
 import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
 import { abandon, forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
-import { pay, payTo, refund } from "./screens/pay.js";
+import { openBill, pay, payTo, refund } from "./screens/pay.js";
 import { payment, rename } from "./screens/payment.js";
 import { scanReceipt } from "./screens/receive.js";
+import { newRegular, regular } from "./screens/regular.js";
 import { addDevice, newSheet, pause, rejoin, reportLost, retire, retired } from "./screens/safety.js";
 import { broken, device, pickLanguage, settings, signal } from "./screens/settings.js";
 import { terms } from "./screens/terms.js";
@@ -23,13 +25,14 @@ import { explainUpgrade } from "./upgrade.js";
 const routes = {
   addDevice, carry, device, funds, getPaid, history, install, invited: newSheet, language: pickLanguage, lock, pause, pay, payment, payTo,
   refund, rejoin, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings, terms,
+  bill: openBill, bills, newBill, sent, regular, newRegular,
 };
 
 const pick = (screens, name) => (Object.hasOwn(screens, name) ? screens[name] : undefined);
 
 /** Until the wallet is ready, its phase decides the screen, whatever the address says. */
 const phases = {
-  new: (name) => pick({ invited, language: pickLanguage, restore }, name) ?? welcome,
+  new: (name) => pick({ bill: billElsewhere, invited, language: pickLanguage, restore }, name) ?? welcome,
   enrolling: () => enrolling,
   sheet: () => recoverySheet,
   locked: (name) => pick({ abandon, forgotLock }, name) ?? locked,

@@ -125,16 +125,25 @@ export function code(text, label, signal, still) {
   return place;
 }
 
-/** A code, and a button that copies its text for when the other camera fails. */
-export function codeCard(text, label, signal, still) {
+/**
+ * A button that copies a text, and then says so.
+ * @param {string | Promise<string>} text
+ * @param {string} label
+ * @param {string} style
+ */
+export function copyButton(text, label, style) {
   const copy = async () => {
     await navigator.clipboard.writeText(await text);
     fill(button, icon("check"), t.code.copied);
     announce(t.code.copied);
   };
-  const button = h("button.button.plain", { onclick: copy }, icon("copy"), t.code.copy);
-  return h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), button);
+  const button = h(`button.button${style}`, { onclick: copy }, icon("copy"), label);
+  return button;
 }
+
+/** A code, and a button that copies its text for when the other camera fails. */
+export const codeCard = (text, label, signal, still) =>
+  h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), copyButton(text, t.code.copy, ".plain"));
 
 const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barred: "away", closed: "closed", newer_version: "other" };
 

@@ -25,6 +25,8 @@ const refusals = {
   alreadyPaid: ["already_paid"],
   theirTerms: ["outside_terms"],
   bounced: ["bounced"],
+  badDates: ["bad_schedule"],
+  noBill: ["unknown_bill", "bad_cursor"],
   noReceipt: ["no_receipt", "already_confirmed"],
 
   notReceipt: ["not_a_receipt", "unreadable_receipt"],

@@ -38,9 +38,9 @@ export function betweenSyncs(job) {
 }
 
 /** Syncs, but waits only briefly for the committee to answer. */
-export function syncBriefly() {
+export function syncBriefly(args = {}) {
   const unlessUnavailable = (error) => (error.code === "unavailable" ? undefined : Promise.reject(error));
-  return Promise.race([sync().catch(unlessUnavailable), after(brieflyMs)]);
+  return Promise.race([sync(args).catch(unlessUnavailable), after(brieflyMs)]);
 }
 
 /** Syncs in the background, unless a sync is already waiting its turn. */

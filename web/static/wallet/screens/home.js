@@ -13,6 +13,7 @@ import { state } from "../state.js";
 import { sync } from "../sync.js";
 import { elsewhere, isLost, lowest, whyStopped } from "./funds.js";
 import { installNotice } from "./install.js";
+import { lateOrders } from "./regular.js";
 
 const warnDaysBefore = 4;
 const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], date: ["warn", "clock"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
@@ -113,6 +114,7 @@ function warnings() {
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
   return [
     badNews(),
+    lateOrders(),
     (state.mayHaveExpired || state.clockSlow) && notice("warn", t.problems.clock),
     expiring && notice("warn", t.problems.expiring(daysLeft())),
     owed > 0 && !isLost() && notice("warn", t.problems.owed(money(owed))),

@@ -4,14 +4,14 @@ import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
-import { moment, money, time, typed } from "../format.js";
+import { dated, moment, money, time, typed } from "../format.js";
 import { t } from "../language.js";
 import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf, noteField, screenName } from "../parts.js";
 import { explain, mayBeSaved } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { present } from "../shell.js";
 import { change, changeAtOnce, state } from "../state.js";
-import { syncSoon } from "../sync.js";
+import { syncBriefly, syncSoon } from "../sync.js";
 import { noTopUps } from "./funds.js";
 import { aboutPayment, showPaid, unsure } from "./payment.js";
 
@@ -22,8 +22,23 @@ export function pay(_, signal) {
   return {
     title: t.pay.title,
     back: "home",
-    body: [scanner({ prompt: t.pay.prompt, use, signal }), section(t.pay.recent, list([...recentPayees(), byNumber]))],
+    body: [scanner({ prompt: t.pay.prompt, use, signal }), section(t.pay.recent, list([...recentPayees(), byNumber])), link("regular", ".plain", icon("sync"), t.regular.title)],
   };
+}
+
+/**
+ * A bill's link leads here. The wallet first tries to hear whether another of the account's devices has paid it.
+ * @type {(request: string, signal: AbortSignal) => object}
+ */
+export function openBill(_, signal) {
+  const text = location.href;
+  const place = h("div", { role: "status" }, notice("info", t.gap.asking));
+  syncBriefly({ read: true })
+    .catch(() => {}) // the draft then says that it has not heard
+    .then(() => call("readRequest", { text }))
+    .then((draft) => signal.aborted || offer({ ...draft, text }))
+    .catch((error) => fill(place, notice("bad", { bad_invoice: t.bills.cutShort, own_account: t.bills.own }[error.code] ?? explain(error.code))));
+  return { title: t.bills.one, back: "home", body: place };
 }
 
 const offer = (draft) => present(draft.earlier && !draft.most ? paidAlready : draft.amount ? confirm : details, draft);
@@ -74,7 +89,7 @@ export const refund = aboutPayment((original, signal) => {
 });
 
 /** Only a name that the committee attests is the title. The member's own name for the account goes below it. */
-function payee({ account, stranger = false, name = stranger ? "" : attestedName(account) }) {
+export function payee({ account, stranger = false, name = stranger ? "" : attestedName(account) }) {
   const nickname = !stranger && knownName(account);
   const detail = [name && account, name ? t.pay.attested : t.pay.unattested, nickname && `“${nickname}”`];
   return list([row({ badge: icon(name ? "shield" : "alert"), title: (name && screenName(account, name)) || account, detail: detail.filter(Boolean).join(" · ") })]);
@@ -96,6 +111,7 @@ function confirm(draft, signal) {
     body: [
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
       payee(draft),
+      draft.unheard && notice("warn", t.bills.unheard(dated(draft.made))),
       draft.repeats && repeatQuestion(draft),
       draft.earlier > 0 && notice("info", t.pay.earlier(money(draft.earlier))),
       draft.most > draft.amount && notice("info", draft.reference ? t.pay.rest(money(draft.most - draft.amount)) : t.pay.ownCount(money(draft.most))),

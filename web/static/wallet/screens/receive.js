@@ -7,12 +7,13 @@ import { link, list, notice } from "../../common/widgets.js";
 import { chime, readyToChime } from "../chime.js";
 import { moment, money } from "../format.js";
 import { t } from "../language.js";
-import { codeCard, nameOf, paymentRow, verdict } from "../parts.js";
+import { codeCard, form, nameOf, paymentRow, verdict } from "../parts.js";
 import { doubtOf, explain, mayBeSaved, problemOf, waitOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { changeAtOnce, follow, state } from "../state.js";
 import { sync, syncSoon } from "../sync.js";
+import { send } from "./bills.js";
 import { unsure } from "./payment.js";
 
 const startLength = 256 * 1024; // of a longer text, the program takes only what it needs
@@ -64,6 +65,7 @@ export function showRequest(request, signal) {
       codeCard(request.text, t.receive.codeLabel, signal),
       h("h2", {}, t.receive.thenScan),
       receiptScanner(request, signal, checks),
+      form({ label: t.bills.send, style: ".plain", submit: () => send(request) }),
     ),
   };
 }

@@ -124,7 +124,7 @@ export function retire() {
   return {
     title: t.retire.title,
     back: "settings",
-    body: [paragraphs([...(state.stopped === "stranded" ? [t.retire.stranded] : t.retire.what), t.till.printAgain]), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit }), anyway],
+    body: [paragraphs([...(state.stopped === "stranded" ? [t.retire.stranded] : t.retire.what), t.till.printAgain]), state.standing.length > 0 && notice("warn", t.regular.endsHere), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit }), anyway],
   };
 }
 

@@ -42,6 +42,7 @@ export function getPaid(_, signal) {
       sale,
       notKept(signal),
       h("div.pair", {}, link("scanReceipt", ".plain", icon("scan"), t.till.scanOnly), link("standing", ".plain", icon("print"), t.till.standing)),
+      link("bills", ".plain", icon("list"), t.bills.title),
     ],
   };
 }

@@ -1,0 +1,118 @@
+// Standing orders: payments that this device makes again and again, when it syncs.
+
+import { call } from "../../common/core.js";
+import { h } from "../../common/dom.js";
+import { icon } from "../../common/icons.js";
+import { chip, choices, facts, field, link, list, notice, row } from "../../common/widgets.js";
+import { fullDate, money } from "../format.js";
+import { t } from "../language.js";
+import { amountField, form, nameOf, noteField } from "../parts.js";
+import { explain } from "../problems.js";
+import { go, present } from "../shell.js";
+import { change, state } from "../state.js";
+import { syncSoon } from "../sync.js";
+import { payee } from "./pay.js";
+
+/** @typedef {{id: string, to: string, name?: string, amount: number, ref?: string, every: string, next?: string, last?: string, due: number, why?: string}} Order */
+
+/** @param {string} date like 2027-01-31 */
+const dayOf = (date) => fullDate(new Date(`${date}T12:00`).getTime());
+
+const today = () => new Date(Date.now() - new Date().getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
+
+/**
+ * An order that is due is no news while a sync may be about to pay it.
+ * @param {Order} order
+ */
+const isLate = ({ due, why }) => due > 0 && Boolean(why || !["idle", "syncing"].includes(state.link));
+
+/** @param {Order} order */
+function whyLate({ to, name, amount, next, why }) {
+  const reason = why ? (t.regular.why[why] ?? explain(why)) : t.regular.needsSignal;
+  return `${t.regular.notPaid(money(amount), nameOf(to, name), dayOf(next))} ${reason}`;
+}
+
+/** For the first screen. */
+export const lateOrders = () => state.standing.filter(isLate).map((order) => notice("warn", whyLate(order), " ", h("a", { href: `#regular/${order.id}` }, t.regular.see)));
+
+/** @param {string} id of one order, or empty for the list */
+export function regular(id) {
+  const order = state.standing.find((one) => one.id === id);
+  const watch = () => state.standing.map((one) => [one, isLate(one)]);
+  if (order) return { title: t.regular.one, back: "regular", watch, body: details(order) };
+  return {
+    title: t.regular.title,
+    back: "pay",
+    watch,
+    body: [h("p", {}, t.regular.what), state.standing.length > 0 && list(state.standing.map(orderRow)), link("newRegular", ".primary", icon("plus"), t.regular.make)],
+  };
+}
+
+/** @param {Order} order */
+function orderRow(order) {
+  const { id, to, name, amount, ref, every, next } = order;
+  const detail = [ref && [h("bdi", {}, ref), " · "], t.regular.every[every], " · ", next ? dayOf(next) : t.regular.finished];
+  const end = [h("span.figure", {}, money(amount)), isLate(order) && chip("warn", "alert", t.status.refused)];
+  return row({ address: `regular/${id}`, badge: icon("sync"), title: nameOf(to, name), detail, end });
+}
+
+/** @param {Omit<Order, "id" | "due">} order */
+const summary = ({ to, name, amount, ref, every, next, last }) => [
+  h("div.verdict", {}, h("h2", {}, t.regular.every[every]), h("p.figure", {}, money(amount))),
+  payee({ account: to, name }),
+  facts(ref && [t.reference, h("bdi", {}, ref)], [t.regular.next, next ? dayOf(next) : t.regular.finished], last && [t.regular.ends, dayOf(last)]),
+];
+
+/** @param {Order} order */
+function details(order) {
+  const { id } = order;
+  return [
+    isLate(order) && notice("warn", whyLate(order)),
+    summary(order),
+    order.why === "needs_review" && form({ label: t.regular.resume, submit: () => change("resumeStanding", { id }).then(syncSoon) }),
+    form({ label: t.regular.stop, style: "", submit: () => change("cancelStanding", { id }).then(() => go("regular")) }),
+  ];
+}
+
+export const newRegular = () => ask({ every: "month", first: today() });
+
+/** @param {Record<string, string>} entered */
+function ask(entered) {
+  async function submit(typed) {
+    const { account, amount, note, every, first, last } = typed;
+    const attempt = `${Date.now()}-${crypto.randomUUID()}`; // orders are listed, and paid, in the order of these names
+    const ordering = { draft: { ...(await call("draft", { account, amount, note })), attempt }, every, first, last };
+    await call("checkStanding", ordering);
+    present(confirm, { ordering, typed });
+  }
+  const periods = ["week", "fortnight", "month", "quarter", "year"].map((value) => ({ name: "every", value, checked: value === entered.every, label: t.regular.every[value] }));
+  const fields = [
+    field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric", value: entered.account }),
+    amountField(t.amount, { required: true, value: entered.amount }),
+    noteField({}, { value: entered.note }),
+    choices(t.regular.howOften, "radio", periods),
+    field("first", t.regular.first, { type: "date", required: true, min: today(), value: entered.first }),
+    field("last", t.regular.last, { type: "date", min: today(), value: entered.last }),
+  ];
+  return { title: t.regular.make, back: "regular", body: form({ fields, label: t.next, submit }) };
+}
+
+/** @param {{ordering: any, typed: Record<string, string>}} checked */
+function confirm({ ordering, typed }) {
+  const { draft, every, first, last } = ordering;
+  async function submit() {
+    await change("addStanding", ordering);
+    go("regular");
+    syncSoon();
+  }
+  return {
+    title: t.regular.make,
+    stepBack: () => present(ask, typed),
+    body: [
+      summary({ to: draft.account, name: draft.name, amount: draft.amount, ref: draft.note, every, next: first, last }),
+      state.standing.some((order) => order.to === draft.account && order.next) && notice("warn", t.regular.another),
+      notice("info", t.regular.onlyHere),
+      form({ label: first === today() ? t.regular.startNow : t.regular.start, submit }),
+    ],
+  };
+}
