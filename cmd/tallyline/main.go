@@ -18,9 +18,9 @@ and refills the grant.
 
 A refusal or a failure exits with status 1, and a mistake in the command line with 2.`
 
-	section(root, "With no signal:", payCommand(), requestCommand(), termsCommand(), receiveCommand(), refundCommand(),
+	section(root, "With no signal:", payCommand(), requestCommand(), billsCommand(), termsCommand(), receiveCommand(), refundCommand(), standingCommands(),
 		receiptCommand(), paymentsCommand(), statusCommand(), noticesCommand())
-	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand())
+	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand(), serveCommand())
 	section(root, "Accounts and devices:",
 		cli.Group("account", "Open, find, limit, pause, suspend and close accounts",
 			openCommand(), importCommand(), inviteCommand(), acceptCommand(), listCommand(), limitsCommand(), replaceRecoveryCommand()),

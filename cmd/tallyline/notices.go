@@ -4,24 +4,30 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // notices is a device's bad news that nobody has seen yet.
 type notices struct {
 	Notices []device.Notice `json:"notices,omitempty"`
+	// Overdue standing orders are told of until they are paid or cancelled.
+	Overdue []sales.Standing `json:"standing_unpaid,omitempty"`
 }
 
 // noticesOf has no error, for the command has done its work by now, and the device keeps what is not shown.
 func noticesOf(d *device.Device) notices {
 	list, _ := d.Notices()
-	return notices{list}
+	orders, _ := member.Account{Device: d}.Standing()
+	return notices{list, slices.DeleteFunc(orders, func(s sales.Standing) bool { return s.Due == 0 })}
 }
 
 var whyGivenBack = map[protocol.Code]string{
@@ -36,6 +42,7 @@ var whyGivenBack = map[protocol.Code]string{
 }
 
 func (n notices) print(w io.Writer) {
+	printOverdue(w, n.Overdue)
 	for _, n := range n.Notices {
 		switch n.Kind {
 		case device.GaveBack:
@@ -66,7 +73,7 @@ func tell(cmd *cobra.Command, d *device.Device) {
 type noticeList struct{ notices }
 
 func (n noticeList) Text(w io.Writer) {
-	if n.print(w); len(n.Notices) == 0 {
+	if n.print(w); len(n.Notices)+len(n.Overdue) == 0 {
 		fmt.Fprintln(w, "There is no bad news.")
 	}
 }

@@ -99,7 +99,7 @@ func payArguments(cmd *cobra.Command, args []string) error {
 
 // readRequest reads whom to pay: a request, an image of one, or an account's number.
 func readRequest(d *device.Device, payee string) (r member.Draft, err error) {
-	if isImageName(payee) && !strings.Contains(strings.ToLower(payee), "payto://") { // a request's note may end like a file's name
+	if isImageName(payee) && !strings.Contains(payee, "://") { // a request's note may end like a file's name
 		if payee, err = scan(payee); err != nil {
 			return r, err
 		}

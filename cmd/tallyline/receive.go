@@ -16,46 +16,6 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-type request struct {
-	Request string `json:"request"`
-	shown
-}
-
-func requestCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "request --device DIR [AMOUNT]",
-		Short: "Ask for a payment, with a payto:// line or its QR code",
-		Long: `Ask for a payment, with a payto:// line or its QR code.
-
-A request is for one payment: a device that has paid it refuses to pay it again.
-It names this device, so the account's other devices will not call the receipt
-good, and one payment cannot buy goods at two of your tills.
-
-A --standing request is for printing. Anyone can pay it any number of times. Your
-other devices keep its receipts as pending, with a warning. So if you replace this
-device, print it again from the new one.`,
-		Args: cobra.MaximumNArgs(1),
-	}
-	// --standing makes one code serve every customer. It is off since nothing then stops a payer from paying it twice. Turn it
-	// on for a printed code or a fare. Its gain was not measured; journal/market-day.md says which till takes its receipts.
-	standing := cmd.Flags().Bool("standing", false, "make a request that can be paid again and again, such as a fare")
-	show := qrFlags(cmd)
-	return offline(cmd, func(d *device.Device, args []string) (_ cli.Result, err error) {
-		var amount protocol.Amount
-		if len(args) == 1 {
-			if amount, err = protocol.ParseAmount(args[0]); err != nil {
-				return nil, err
-			}
-		}
-		asked, err := member.Account{Device: d}.Request(member.Asking{Amount: amount, Standing: *standing})
-		if err != nil {
-			return nil, err
-		}
-		drawn, err := show.draw(asked.Text)
-		return request{asked.Text, drawn}, err
-	})
-}
-
 func receiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "receive --device DIR RECEIPT",
@@ -96,12 +56,11 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 
 // judged words what a device has made of a receipt that it keeps.
 func judged(d *device.Device, v member.Verdict) (cli.Result, error) {
-	// With these doubts the receipt may be forged, or taken before, or pay somebody else. It is kept, but a script must not take it for payment.
-	if v.Doubt == sales.Unchecked || v.Doubt == sales.MaybeOld && !(v.Why == device.WrongTill && v.OtherTill) {
-		return nil, verdict{v.Received.Doubt()}
+	answer, err := v.Answer()
+	if err != nil {
+		return nil, verdict{err}
 	}
-	v.Entry = v.Spelt()
-	return accepted{v.Received, v.Bill, v.Surplus(), v.Unasked, v.Price, v.Own, noticesOf(d)}, nil
+	return accepted{answer, noticesOf(d)}, nil
 }
 
 // maxPreamble is far more than `pay` prints before a receipt, and stops an endless input.
@@ -144,12 +103,7 @@ func readReceipt(d *device.Device, args []string) (*protocol.Receipt, error) {
 }
 
 type accepted struct {
-	device.Received
-	Request *sales.Collected `json:"request,omitzero"`
-	Surplus bool             `json:"surplus,omitzero"`
-	Unasked bool             `json:"unasked,omitzero"`
-	Price   protocol.Amount  `json:"price,omitzero"`
-	Own     bool             `json:"own,omitzero"`
+	member.Answer
 	notices
 }
 

@@ -11,6 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -56,6 +57,7 @@ func syncCommand() *cobra.Command {
 			why = client.Urgent
 		}
 		r, err := s.refresh(why, nil)
+		standing := member.Account{Device: s.device}.AfterSync(s.ctx, s.Client, &r)
 		for *wait && err == nil && r.Synced.Rush && r.Appointment != nil {
 			if r, err = s.comeBack(r); err != nil {
 				return nil, fmt.Errorf("the device synced, but could not come back for its receipts: %w", err)
@@ -70,7 +72,7 @@ func syncCommand() *cobra.Command {
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)
 		}
 		result := syncResult{
-			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: r.Bills,
+			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: r.Bills, Standing: standing,
 			Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil && !r.Account.SalesOnly {
@@ -110,14 +112,15 @@ func surrenderCommand() *cobra.Command {
 
 type syncResult struct {
 	status
-	Refusal  protocol.Code     `json:"refill_refused,omitzero"`
-	Paid     []device.Received `json:"receipts_paid,omitempty"`
-	Refused  []device.Received `json:"receipts_refused,omitempty"`
-	Bills    []sales.PaidBill  `json:"bills_paid,omitempty"`
-	HandedIn int               `json:"handed_in,omitzero"`
-	ComeBack int               `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
-	Balance  *protocol.Amount  `json:"balance,omitzero"`     // the account's, if signal lasted
-	tiedUp   protocol.Amount   // if no other device has credit to give back
+	Refusal  protocol.Code       `json:"refill_refused,omitzero"`
+	Paid     []device.Received   `json:"receipts_paid,omitempty"`
+	Refused  []device.Received   `json:"receipts_refused,omitempty"`
+	Bills    []sales.PaidBill    `json:"bills_paid,omitempty"`
+	Standing []member.Instalment `json:"standing_paid,omitempty"`
+	HandedIn int                 `json:"handed_in,omitzero"`
+	ComeBack int                 `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
+	Balance  *protocol.Amount    `json:"balance,omitzero"`     // the account's, if signal lasted
+	tiedUp   protocol.Amount     // if no other device has credit to give back
 }
 
 func (r syncResult) Text(w io.Writer) {
@@ -143,6 +146,9 @@ func (r syncResult) Text(w io.Writer) {
 		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(count, "receipt"), sum)
 	}
 	printPaidBills(w, r.Bills)
+	for _, one := range r.Standing {
+		fmt.Fprintf(w, "Paid %s to %s, as entry %d, for the standing order %q of %s.\n", one.Amount, accountName(one.To), one.Seq, one.ID, one.Day)
+	}
 	if r.Waiting > 0 {
 		fmt.Fprintf(w, "Still waiting for %s. `tallyline payments` says why, if handing in was not enough.\n", counted(r.Waiting, "receipt"))
 	}

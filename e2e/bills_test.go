@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestABillIsSentAsALinkOrAPictureAndListedUntilItIsPaid(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "0", "till")
+	w.member("farm", "100", "phone")
+	w.refused("malformed", "request --device till 5 --wallet wallet.example")
+	link := strings.TrimSpace(w.text("request --device till 24 --id invoice-17 --note hay --link --wallet https://wallet.example"))
+	w.says(link, "https://wallet.example/#bill/")
+	w.says(w.text("request --device till 24 --id invoice-17 --note hay --link"), link)
+	w.refused("name_used", "request --device till 25 --id invoice-17 --note hay")
+	w.do("request --device till 6 --picture oats.png")
+	w.do("request --device till 1 --id mistake")
+	w.says(w.text("bills --device till"), "invoice-17", "hay", "31.00 is due on 3 bills")
+	w.equal("a cancelled bill", w.do("bills --device till mistake --cancel").State, "cancelled")
+
+	w.refused("bad_invoice", "pay --device phone %s", link[:70])
+	w.do("pay --device phone oats.png")
+	w.do("pay --device phone %s 20 --part", link)
+	w.do("sync --device phone")
+	w.do("sync --device till")
+	w.says(w.text("bills --device till"), "partial", "4.00 is due on 1 bill")
+	w.equal("the rest", w.do("pay --device phone %s", w.do("bills --device till invoice-17").Request).Amount, 4_00)
+	w.refused("already_paid", "pay --device phone %s", link)
+	w.do("sync --device phone")
+	w.do("sync --device till")
+	w.says(w.text("bills --device till"), "None")
+	w.refused("unknown_bill", "bills --device till invoice-18")
+}

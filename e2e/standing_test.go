@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"slices"
+	"sync"
+	"testing"
+)
+
+func TestAStandingOrderIsPaidOnceBySyncsAndByTheServiceAndSaysIfItIsNot(t *testing.T) {
+	w := sharedWorld(t)
+	shop, mill := w.member("shop", "100", "till"), w.member("mill", "100", "office")
+	w.do("sync --device till --want 5")
+	const add = "standing add --device till --every month --id "
+	w.refused("bad_schedule", add+"barn %s 60 --first 2020-01-01", mill)
+	w.do(add+"barn %s 60 --ref rent", mill)
+	w.says(w.text(add+"barn %s 60 --ref rent", mill), "Nothing was added")
+	w.do(add+"field %s 50", mill)
+	w.do(add+"later %s 1 --first 2199-01-31", mill)
+	w.eventually("the committee's day to have begun", func() bool {
+		var syncs sync.WaitGroup
+		for range 3 {
+			syncs.Go(func() { w.try("sync --device till") })
+		}
+		syncs.Wait()
+		return w.do("sync --device till").Confirmed > 0
+	})
+	paid := w.balance("mill").Balance
+	w.equal("whether just one was paid", paid == 60_00 || paid == 50_00, true)
+	w.says(w.text("status --device till"), "Not paid yet", "could not get the credit")
+	w.says(w.text("sync --device till --json"), "standing_unpaid", "over_grant")
+
+	w.do("pay --device office %s 10", shop)
+	w.do("sync --device office")
+	w.do(add+"tractor %s 900", mill)
+	s, cursor := w.service(""), ""
+	w.eventually("the event", func() bool { return slices.Contains(s.hears(&cursor, 1), "standing.unpaid tractor") })
+	w.eventually("the other order", func() bool { return w.balance("mill").Balance == 100_00 })
+	w.says(w.text("standing cancel --device till tractor"), "barn", "2199-01-31")
+	w.refused("unknown_standing_order", "standing cancel --device till tractor")
+}

@@ -1,0 +1,258 @@
+package shop
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"image/png"
+	"strings"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/app/qr"
+	"ferrowmere.coop/tallyline/member"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func (s *Service) issue(c *call) (any, error) {
+	var in struct {
+		ID     string          `json:"id"`
+		Amount protocol.Amount `json:"amount"`
+		Note   string          `json:"note"`
+	}
+	if err := c.read(maxBody, &in); err != nil {
+		return nil, err
+	} else if err := cmp.Or(member.CheckID(in.ID), checkAmount(in.Amount)); err != nil {
+		return nil, err
+	}
+	return inTurn(s.turns, func(a member.Account) (member.Issued, error) { return a.Issue(in.ID, in.Amount, in.Note) })
+}
+
+func checkAmount(amount protocol.Amount) error {
+	if amount <= 0 {
+		return errAmount
+	}
+	return nil
+}
+
+func (s *Service) find(id string) (member.Issued, error) {
+	return inTurn(s.turns, func(a member.Account) (member.Issued, error) { return a.Issued(id) })
+}
+
+func (s *Service) bill(c *call) (any, error) { return s.find(c.PathValue("id")) }
+
+func (s *Service) cancel(c *call) (any, error) {
+	defer s.news.ring()
+	return inTurn(s.turns, func(a member.Account) (member.Issued, error) { return a.Cancel(c.PathValue("id")) })
+}
+
+func (s *Service) unpaid(c *call) (any, error) {
+	limit, err := c.limit()
+	if err != nil {
+		return nil, err
+	}
+	return inTurn(s.turns, func(a member.Account) (member.Bills, error) { return a.Unpaid(c.URL.Query().Get("after"), limit) })
+}
+
+func (s *Service) picture(c *call) (any, error) {
+	const pixelsPerSquare = 6
+	bill, err := s.find(c.PathValue("id"))
+	if err != nil {
+		return nil, err
+	} else if bill.Link == "" {
+		return nil, protocol.Errorf(sales.Stranded, "this device can ask for no more payments; /v1/status says why")
+	}
+	code, err := qr.Draw(bill.Link)
+	if err != nil {
+		return nil, err
+	}
+	var file bytes.Buffer
+	err = png.Encode(&file, code.Image(pixelsPerSquare))
+	return pngFile(file.Bytes()), err
+}
+
+type received struct {
+	member.Answer
+	Bill *member.Issued `json:"bill,omitzero"`
+}
+
+func (s *Service) receive(c *call) (any, error) {
+	var in struct {
+		Receipt string `json:"receipt"`
+		Bill    string `json:"bill"`
+	}
+	if err := c.read(maxReceiptBody, &in); err != nil {
+		return nil, err
+	}
+	receipt, err := s.Device.ReadReceipt(strings.NewReader(in.Receipt))
+	if err != nil {
+		return nil, err
+	}
+	var v member.Verdict
+	shown := s.show(receipt.Payment.ID())
+	c.afterwards = func(sent bool) {
+		if s.changed(); !sent || v.Ticket == (sales.Ticket{}) {
+			shown()
+			return
+		}
+		s.turns.later(func(a member.Account) { _ = a.Told(v.Ticket) }, shown) // or else it gets its verdict again, marked as repeated
+	}
+	return inTurn(s.turns, func(a member.Account) (r received, err error) {
+		at := sales.Counter{AlwaysSum: true}
+		if in.Bill != "" {
+			bill, err := a.Issued(in.Bill)
+			if err != nil {
+				return r, err
+			}
+			at.Ref, at.Amount = bill.Ref, bill.Asked
+		}
+		if v, err = a.Receive(receipt, at); err != nil {
+			return r, err
+		}
+		if bill, err := a.Issued(cmp.Or(at.Ref, v.BillPaid())); err == nil && (at.Ref != "" || bill.Ref == v.BillPaid()) {
+			r.Bill = &bill
+		}
+		r.Answer, err = v.Answer()
+		return r, err
+	})
+}
+
+// show waits until no other call has a receipt's verdict on its way, so that only one of them is told that it is new.
+func (s *Service) show(id protocol.SpendID) (shown func()) {
+	mine := make(chan struct{})
+	for {
+		other, taken := s.showing.LoadOrStore(id, mine)
+		if !taken {
+			return func() { s.showing.Delete(id); close(mine) }
+		}
+		<-other.(chan struct{})
+	}
+}
+
+func (s *Service) pay(c *call) (_ any, err error) {
+	var in struct {
+		ID      string              `json:"id"`
+		To      *protocol.AccountID `json:"to"`
+		Request string              `json:"request"`
+		Amount  protocol.Amount     `json:"amount"`
+		Ref     string              `json:"ref"`
+	}
+	if err := c.read(maxBody, &in); err != nil {
+		return nil, err
+	}
+	var draft member.Draft
+	switch {
+	case (in.To == nil) == (in.Request == ""), in.Request != "" && in.Ref != "":
+		err = protocol.Errorf(protocol.Malformed, `give either "to", perhaps with a "ref", or a "request"`)
+	case in.To != nil:
+		draft.To, draft.Ref = *in.To, in.Ref
+	default:
+		if draft, err = s.own.Read(in.Request); err == nil && draft.Amount != 0 && draft.Amount != in.Amount {
+			err = protocol.Errorf(protocol.BadAmount, "nothing was paid: the request is for %s, not %s", draft.Amount, in.Amount)
+		}
+	}
+	if err := cmp.Or(member.CheckID(in.ID), checkAmount(in.Amount), err); err != nil {
+		return nil, err
+	}
+	draft.Amount = in.Amount
+	return s.save(c, in.ID, draft)
+}
+
+func (s *Service) refund(c *call) (any, error) {
+	var in struct {
+		ID      string           `json:"id"`
+		Payment string           `json:"payment"`
+		Amount  *protocol.Amount `json:"amount"`
+	}
+	if err := c.read(maxBody, &in); err != nil {
+		return nil, err
+	}
+	original, err := protocol.ParseSpend(in.Payment)
+	if err != nil {
+		return nil, protocol.Errorf(protocol.Malformed, `"payment" must be the id of one of a bill's payments, such as 3:17`)
+	} else if in.Amount != nil {
+		err = checkAmount(*in.Amount)
+	}
+	if err := cmp.Or(member.CheckID(in.ID), err); err != nil {
+		return nil, err
+	}
+	draft, err := inTurn(s.turns, func(a member.Account) (member.Draft, error) { // a retry may be paying it meanwhile
+		return a.DraftRefundAs(device.Name{Text: in.ID}, original, *cmp.Or(in.Amount, new(protocol.Amount)))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.save(c, in.ID, draft)
+}
+
+type paid struct {
+	device.Paid
+	Payment string `json:"payment"`
+}
+
+// save takes no part in a turn, since it may wait for credit.
+func (s *Service) save(c *call, id string, draft member.Draft) (any, error) {
+	defer s.changed()
+	ctx, cancel := context.WithTimeout(c.Context(), client.FetchTimeout)
+	defer cancel()
+	saved, err := s.own.Pay(ctx, s.Client, device.Name{Text: id}, draft)
+	return paid{saved.Paid, saved.ID}, err
+}
+
+// LongestWait is the most seconds for which a call may wait for an event.
+const LongestWait = 50
+
+type events struct {
+	Events []member.Event `json:"events"`
+	Cursor string         `json:"cursor"`
+}
+
+func (s *Service) events(c *call) (any, error) {
+	after, badCursor := sales.ParsePlace(c.URL.Query().Get("after"))
+	limit, badLimit := c.limit()
+	wait, badWait := c.number("wait", 0, 0, LongestWait)
+	if err := cmp.Or(badCursor, badLimit, badWait); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), time.Duration(wait)*time.Second)
+	defer cancel()
+	for {
+		news := s.news.listen()
+		list, err := inTurn(s.turns, func(a member.Account) ([]member.Event, error) { return a.Events(after, limit) })
+		if len(list) > 0 {
+			after = list[len(list)-1].Place
+		}
+		if err != nil || len(list) > 0 || ctx.Err() != nil {
+			return events{list, after.String()}, err
+		}
+		select {
+		case <-news:
+		case <-time.After(lookEvery):
+		case <-ctx.Done():
+		case <-s.Stopping:
+			cancel()
+		}
+	}
+}
+
+type status struct {
+	Account   protocol.AccountID `json:"account"`
+	Device    protocol.DeviceID  `json:"device"`
+	Saved     uint64             `json:"saved"`
+	Confirmed uint64             `json:"confirmed"`
+	Remaining protocol.Amount    `json:"remaining"`
+	Waiting   int                `json:"receipts_waiting"`
+	Stopped   protocol.Code      `json:"stopped,omitzero"`
+	Notices   []device.Notice    `json:"notices,omitempty"`
+	lastSync
+}
+
+func (s *Service) status(*call) (any, error) {
+	return inTurn(s.turns, func(a member.Account) (status, error) {
+		d, statusErr := a.Device.Status()
+		notices, err := a.Device.Notices()
+		return status{d.Account, d.Device, d.Saved, d.Confirmed, d.Remaining, d.Waiting, d.Stopped, notices, *s.lastSync.Load()}, cmp.Or(statusErr, err)
+	})
+}

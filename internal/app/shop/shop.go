@@ -1,0 +1,110 @@
+// Package shop serves a shop's own device over HTTP, and posts its events to the shop. It only shows what package member says.
+package shop
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/member"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Config is what a Service needs.
+type Config struct {
+	Device  *device.Device
+	Client  *client.Client
+	Token   string
+	Webhook *Webhook // may be nil
+	// Stopping, once closed, ends the calls that wait for events.
+	Stopping <-chan struct{}
+}
+
+// A Service answers only while Run does.
+type Service struct {
+	Config
+	own      member.Account
+	turns    turns
+	wake     chan struct{} // the device has something to hand over
+	news     bell          // there may be new events
+	showing  sync.Map      // of each receipt whose verdict is on its way, a channel that closes once it is told
+	lastSync atomic.Pointer[lastSync]
+}
+
+type lastSync struct {
+	At      time.Time     `json:"synced,omitzero"` // of the last that worked
+	Failure protocol.Code `json:"sync_error,omitzero"`
+}
+
+// New has the device keep events from now on.
+func New(config Config) (*Service, error) {
+	s := &Service{Config: config, own: member.Account{Device: config.Device}, turns: newTurns(), wake: make(chan struct{}, 1)}
+	s.lastSync.Store(new(lastSync))
+	return s, s.own.Listen(s.Webhook != nil)
+}
+
+// Run keeps the device in sync, and sends webhooks. End ctx only after the last request has been answered.
+func (s *Service) Run(ctx context.Context) {
+	var jobs sync.WaitGroup
+	jobs.Go(func() { s.own.KeepUp(ctx, s.Client, s.wake, s.synced) })
+	if s.Webhook != nil {
+		jobs.Go(func() { s.deliver(ctx) })
+	}
+	quiet := make(chan struct{})
+	go func() { jobs.Wait(); close(quiet) }()
+	s.turns.run(s.Device, quiet)
+}
+
+func (s *Service) synced(err error) {
+	was, now := s.lastSync.Load(), &lastSync{time.Now().UTC(), protocol.CodeOf(err)}
+	if err != nil {
+		now.At = was.At
+	}
+	if s.lastSync.Store(now); err != nil && now.Failure != was.Failure {
+		slog.Warn("the device cannot sync; it goes on selling, and keeps trying", "error", err)
+	} else if now.Failure != was.Failure {
+		slog.Info("the device has synced again")
+	}
+	s.turns.later(func(a member.Account) { _ = a.Listen(s.Webhook != nil) }, nil) // in case the table was lost; the next sync tries again
+	s.news.ring()
+}
+
+// changed follows a payment or a receipt.
+func (s *Service) changed() {
+	s.news.ring()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// lookEvery is how soon the service finds the events that another program on the same folder has caused.
+const lookEvery = time.Second
+
+// A bell wakes all who listen.
+type bell struct {
+	mu   sync.Mutex
+	next chan struct{}
+}
+
+func (b *bell) listen() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next == nil {
+		b.next = make(chan struct{})
+	}
+	return b.next
+}
+
+func (b *bell) ring() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next != nil {
+		close(b.next)
+		b.next = nil
+	}
+}
