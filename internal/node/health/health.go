@@ -149,7 +149,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 	applied, grew, called := m.Replica.Tip(), time.Now(), time.Now()
 	for range throttle.Every(ctx, watchEvery) {
 		_, loaded := m.Replica.Progress() // Until then it is reading its own disk, and asks no peer for blocks.
-		if tip := m.Replica.Tip(); !loaded || tip != applied || tip.Epoch >= m.Members.Roster().Epoch() || !m.Members.Seated() {
+		if tip := m.Replica.Tip(); !loaded || m.Rejoiner.Transfer() != nil || tip != applied || tip.Epoch >= m.Members.Roster().Epoch() || !m.Members.Seated() {
 			applied, grew = tip, time.Now()
 		} else if time.Since(grew) > blockPatience {
 			m.Waiting.Do(func() {
