@@ -118,6 +118,9 @@ func (l *Liar) junk(topic peer.Topic, message []byte) []byte {
 	case isReply && topic == fetchTopic:
 		l.count("false_bundles", 1)
 		return garble(message)
+	case isReply && (topic == catchup.TopicOffer || topic == catchup.TopicPiece || topic == catchup.TopicHistory):
+		l.count("false_history", 1)
+		return garble(message)
 	case isReply && topic == reportTopic:
 		l.count("false_reports", 1)
 		return append([]byte{0}, l.falseReport(message[1:])...)

@@ -163,7 +163,10 @@ func (r request[T]) try(ctx context.Context, p *Peers, id peer.ID, arrived *atom
 	}
 	value, bytes, err := r.check(reply.parts)
 	if err == nil {
-		p.speed.set(id, float64(bytes)/time.Since(start).Seconds())
+		speed := float64(bytes) / time.Since(start).Seconds()
+		if p.speed.set(id, speed); bytes >= 1<<20 {
+			p.line.Store(max(p.line.Load(), int64(min(speed, bytesPerSecond))))
+		}
 	} else if err != errShort {
 		p.blame(id, err)
 	}

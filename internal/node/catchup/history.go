@@ -36,11 +36,22 @@ func (s *Server) history(ctx context.Context, args []uint64) ([][]byte, error) {
 // certificateBytes bounds those of one reply, since a quiet ledger has a certificate for every other block.
 const certificateBytes = 512 << 10
 
+// leastPace is a third of the narrowest line that a node may have.
+const leastPace = 2_000_000
+
+// SparePace is a pace that leaves two thirds of the node's line free. It is 0 until a large reply has shown how wide that is.
+func (p *Peers) SparePace() int64 {
+	if line := p.line.Load(); line > 0 {
+		return max(line/3, leastPace)
+	}
+	return 0
+}
+
 // History fetches some megabytes of the blocks that end at a point, and none below a height. The peer sends them at no more than
 // pace bytes a second, unless that is 0. If no node has them, it asks the mirrors.
 func (p *Peers) History(ctx context.Context, roster *protocol.Roster, first uint64, end Point, pace int64) (*History, error) {
 	r := request[*History]{
-		topic: TopicHistory, args: []uint64{end.Height, uint64(pace)}, goodRate: pace / 2,
+		topic: TopicHistory, args: []uint64{end.Height, uint64(pace)}, goodRate: min(pace, leastPace) / 2,
 		check: func(parts [][]byte) (*History, int, error) { return checkHistory(roster, first, end, parts) },
 	}
 	h, err := hedged(ctx, p, roster.Committee(), r)

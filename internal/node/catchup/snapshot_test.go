@@ -13,6 +13,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -148,5 +149,32 @@ func TestHistoryMustLeadToItsAnchorAndKeepsOnlyTrueCertificates(t *testing.T) {
 	} {
 		_, _, err := checkHistory(coop.Roster, 1, end, lie)
 		require.ErrorIs(t, err, errMalformed, name)
+	}
+}
+
+func TestHistoryTakesAThirdOfTheLine(t *testing.T) {
+	c := archive(t, nil, 4, slices.Repeat([][]byte{make([]byte, protocol.MaxCommandBytes)}, 1<<20/protocol.MaxCommandBytes)...)
+	for _, line := range []float64{50e6, 100e6} {
+		synctest.Test(t, func(t *testing.T) {
+			members := behindAThinLine(t, line)
+			members[0].mesh.SetPeers(map[peer.ID]string{members[1].mesh.Self(): "node1:1"})
+			stored := fixture.Must(store.OpenMirror(t.TempDir(), store.Options{}))
+			defer stored.Close()
+			for _, raw := range c.blocks[1:] {
+				require.NoError(t, stored.Add([]*protocol.Block{fixture.Must(protocol.DecodeBlock(raw))}, nil))
+			}
+			Serve(members[1].mesh, stored.Store, func() *protocol.Roster { return coop.Roster }, nil)
+			peers := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") })
+			share := func(pace int64) float64 {
+				began := time.Now()
+				fixture.Must(peers.History(t.Context(), coop.Roster, 1, pointOf(coop.Ledger, c.certificate(4)), pace))
+				return 4 << 20 * 8 / time.Since(began).Seconds() / line
+			}
+			require.Zero(t, peers.SparePace())
+			for range 3 { // The sender begins slowly.
+				share(0)
+			}
+			require.InDelta(t, 0.3, share(peers.SparePace()), 0.05)
+		})
 	}
 }

@@ -48,9 +48,6 @@ type Config struct {
 	// Mirrors may fetch the archive, by key and address. With one, losing every node's disk costs about a second of blocks
 	// (journal/mirrors.md). It is empty since a mirror sees every payment. Name each one that the stewards have approved.
 	Mirrors map[protocol.PublicKey]string `json:"mirrors,omitempty"`
-	// HistoryMbit is how fast a voting node fetches the blocks that a snapshot has skipped. 0 means 16, which leaves the
-	// narrowest line free for consensus. On a wider line, a third of it shortens that work in proportion (journal/snapshots.md).
-	HistoryMbit uint16 `json:"history_mbit,omitempty"`
 }
 
 // Listen is where a node listens, each as host:port.

@@ -12,12 +12,8 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 )
 
-const (
-	// defaultHistoryMbit is a third of the narrowest line that a node may have.
-	defaultHistoryMbit = 16
-	// historyWaits is how long history waits for a node that neither votes nor gets any nearer to it. Its committee may have stopped.
-	historyWaits = 20 * time.Second
-)
+// historyWaits is how long history waits for a node that neither votes nor gets any nearer to it. Its committee may have stopped.
+const historyWaits = 20 * time.Second
 
 // noteHurry keeps history off the line, which the node needs in order to vote.
 func (r *Rejoiner) noteHurry() { r.hurried.Store(new(time.Now())) }
@@ -35,7 +31,7 @@ func (r *Rejoiner) FetchHistory(ctx context.Context, hasVoted func() bool) error
 		if err := throttle.Sleep(ctx, pause); err != nil {
 			return err
 		}
-		pace := int64(cmp.Or(r.Home.Config.HistoryMbit, defaultHistoryMbit)) * 1e6 / 8
+		pace := r.Peers.SparePace()
 		if !r.Members.Seated() && r.Prober.HasCaughtUp() { // It has no votes to delay, and a change of committee may be waiting for it.
 			pace = 0
 		} else if hasVoted() {
