@@ -48,3 +48,23 @@ func TestALongNameWaitsForVersion2OfTheRules(t *testing.T) {
 	w.do("%s", open)
 	w.do("account import STEWARD members.csv")
 }
+
+func TestAPayerIsToldWhetherANumberHasANameAFewTimesADay(t *testing.T) {
+	w := sharedWorld(t)
+	mill := w.member("Mill", "0")
+	w.member("ada", "100", "phone", "tablet")
+	w.refused("name_differs", "pay --device phone %s 5 --name Quay", mill)
+	w.refused("name_differs", "account check --device phone %s Mill", protocol.AccountID(3_000_000))
+	w.equal("the first payment", w.do("pay --device phone %s 5 --name mill", mill).Seq, 1)
+	w.do("device add CHARTER --recovery ada.key --device till --receive-only")
+	w.refused("not_allowed", "account check --device till %s Mill", mill)
+
+	answers := 3
+	for ; answers < 50 && w.try("account check --device tablet %s guess%d", mill, answers).Error == "name_differs"; answers++ {
+	}
+	if answers > 4*len(w.Nodes) {
+		t.Errorf("one account had %d answers", answers)
+	}
+	w.member("ben", "0", "laptop")
+	w.do("account check --device laptop %s Mill", mill)
+}

@@ -47,6 +47,19 @@ A card has one name. Signing both would add 197 bytes to every request, so an ol
 The ledger's rule is in bytes. Counting letters needs Unicode's tables, which differ between releases of Go, and two nodes must never differ about an order.
 Stewards and nodes keep 64 bytes, since their names are in handovers, which every old wallet must follow.
 
+## Checking a typed name
+
+A number's check digits catch a slip, but not a wrong number on a forged bill. The payer can now ask whether a number has a name. The answer is only yes or no, and has a quota, since numbers run in sequence.
+
+| The quota is kept | For | Against |
+|---|---|---|
+| in the ledger, and a check is an order | one exact count, which outlasts restarts | Every check takes a block, and stays in the archive. Matching needs Unicode's tables, which would then be a rule of consensus. |
+| by each node that signs the answer | fewer answers in all | A liar could use up any member's quota at every node, since peers co-sign without the caller's signature. |
+| **by the node that is asked, in memory** | no state, and one round trip | With seven nodes it is up to 28 and not one figure, and a restart renews a node's four. |
+
+At 28 a day, trying one name against 300,000 numbers takes one account 29 years. Paying 0.01 to a number already tells its name, but the payee sees that.
+Banks also answer "close match" and show the true name. We do not, since that turns a common first name into a way of reading names. One word of several is no match, for the same reason.
+
 ## The list
 
 It lists a barred or lost device only while that device's last grant could still pass. `BenchmarkStoppedSince` assumes that each of 900,000 devices is lost or

@@ -36,6 +36,8 @@ const (
 	NoConflict  Code = "no_conflict"  // the answer to evidence that proves nothing
 	NothingNew  Code = "nothing_new"  // a hand-in would change nothing, and the node has too many such to put it into a block
 
+	TooManyChecks Code = "too_many_checks" // the account has had the day's answers to QueryMatch
+
 	// Of a change of committee.
 	NodeNotReady   Code = "node_not_ready"   // a node that it needs cannot be reached, or could not vote
 	NodeCatchingUp Code = "node_catching_up" // nodes are still fetching the archive

@@ -44,3 +44,14 @@ func TestVersion1OfTheRulesTakesNoLongName(t *testing.T) {
 		}
 	}
 }
+
+func TestATypedNameMatchesByItsWholeWords(t *testing.T) {
+	for typed, want := range map[string]bool{
+		"María José O'Neill-Ruiz": true, "ruiz, maria": true, "maria oneill": true, "MariaJose ONeill Ruiz": true,
+		"María": false, "Maria Maria": false, "Mar Ruiz": false, "Maria Ruiz Lopez": false, "": false, "- -": false,
+	} {
+		require.Equal(t, want, NameMatches("María José O'Neill-Ruiz", typed), typed)
+	}
+	require.True(t, NameMatches("Mill", "mill") && NameMatches("李 明", "李明"))
+	require.False(t, NameMatches("", "."), "a vacant number")
+}

@@ -27,7 +27,10 @@ const (
 	QueryInbox     QueryKind = "inbox"    // Since; the clerk may ask too
 	QueryReport    QueryKind = "report"   // Report, Account (the first to look at), Limit, Sort, Names, Accounts
 
-	QueryReference    QueryKind = "reference"     // Cursor: the name that Action.Identity gives
+	QueryReference QueryKind = "reference" // Cursor: the name that Action.Identity gives
+
+	// QueryMatch asks whether Search is the name of the Payee's account. It is open to the devices of Account that can pay.
+	QueryMatch        QueryKind = "match"
 	QueryPastBalances QueryKind = "past_balances" // Since (a Time), Account (the first)
 )
 
@@ -63,6 +66,7 @@ type Query struct {
 	Height  uint64 // for an update, the least that will do
 	Account AccountID
 	Device  DeviceID
+	Payee   AccountID
 	Cursor  []byte // the previous page's Next
 	Limit   int    // 0 means MaxPage, or for an update no news
 	Newest  bool   // newest first
@@ -140,6 +144,9 @@ func (q *Query) walkSigned(c *codec.Codec) {
 		walkText(c, (*string)(&q.Sort), MaxNameBytes)
 		codec.List(c, &q.Names, MaxPage, func(name *string, c *codec.Codec) { walkText(c, name, MaxLongNameBytes) })
 		codec.List(c, &q.Accounts, MaxPage, func(id *AccountID, c *codec.Codec) { codec.Number(c, id) })
+	}
+	if q.Kind == QueryMatch {
+		codec.Number(c, &q.Payee)
 	}
 	c.Fixed(q.Node[:])
 	codec.Number(c, &q.Time)

@@ -56,3 +56,20 @@ func NameKey(name string) string {
 	slices.Sort(words)
 	return strings.Join(words, " ")
 }
+
+// NameMatches reports whether a payer has typed an account's name: all of it, or two or more of its whole words in any order.
+// Less would match strangers, and would let a name be guessed piece by piece.
+func NameMatches(name, typed string) bool {
+	left, words := Words(name), Words(typed)
+	if len(words) > 0 && strings.Join(left, "") == strings.Join(words, "") {
+		return true
+	}
+	for _, word := range words {
+		i := slices.Index(left, word)
+		if i < 0 {
+			return false
+		}
+		left = slices.Delete(left, i, i+1)
+	}
+	return len(words) >= 2
+}

@@ -24,7 +24,7 @@ func payCommand() *cobra.Command {
 		Use:   "pay --device DIR (ACCOUNT AMOUNT | REQUEST [AMOUNT] | --batch FILE --id NAME)",
 		Short: "Pay from this device's grant, and show the receipt",
 		Long: `Pay from this device's grant, and show the receipt. It uses the network only with
---fetch, and then only if the payment does not fit.
+--name, or with --fetch if the payment does not fit.
 
 The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.
@@ -48,6 +48,7 @@ ref. It pays them all or none, and only once under its --id.`,
 	// --part lets several devices share a bill that none can pay alone. It is off so that no bill is underpaid by mistake. Turn it
 	// on when the grant is too small and there is no signal. Its gain was not measured (journal/fewer-cases.md, "Parts").
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
+	cmd.Flags().String("name", "", "pay only if the committee says that the account has this `NAME`; it needs signal")
 	payer := payFlags(cmd)
 	file := cmd.Flags().String("batch", "", "pay each row of this CSV `FILE`")
 	preview := cmd.Flags().Bool("preview", false, "list the rows of a --batch, and pay nothing")
@@ -65,6 +66,9 @@ ref. It pays them all or none, and only once under its --id.`,
 		what := []any{request.To, request.Amount, request.Ref, request.Note, request.Till, *ref}
 		return payer.pay(d, what, args[1:], func() (bill member.Draft, err error) {
 			bill = request
+			if err := payer.checkPayee(d, request.To); err != nil {
+				return bill, err
+			}
 			if bill.Amount, err = amountToPay(request, args, *part); err != nil {
 				return bill, err
 			}
@@ -89,8 +93,8 @@ func payArguments(cmd *cobra.Command, args []string) error {
 		return errors.New("--preview is only for a --batch")
 	case !given("batch"):
 		return cobra.RangeArgs(1, 2)(cmd, args)
-	case len(args) > 0 || slices.ContainsFunc([]string{"ref", "part", "qr", "qr-file"}, given):
-		return errors.New("a --batch says whom to pay, and makes no receipts; leave out any payee, amount, --ref, --part, --qr and --qr-file")
+	case len(args) > 0 || slices.ContainsFunc([]string{"ref", "part", "name", "qr", "qr-file"}, given):
+		return errors.New("a --batch says whom to pay, and makes no receipts; leave out any payee, amount, --ref, --part, --name, --qr and --qr-file")
 	case !given("id") && cmd.Flag("preview").Value.String() != "true":
 		return errors.New("give the batch a name with --id, such as wages-2027-w03, so that running it again pays nobody twice")
 	}

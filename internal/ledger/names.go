@@ -71,6 +71,18 @@ func (l *Ledger) OwnName(q *protocol.Query) (protocol.Names, error) {
 	return protocol.Names{q.Account: q.Readable(l.nameOf(q.Account))}, nil
 }
 
+// Match answers a QueryMatch. A number that is nobody's matches no name.
+func (l *Ledger) Match(q *protocol.Query) (*bool, error) {
+	if l.Rules() < 2 {
+		return nil, protocol.ErrNewer
+	}
+	b, err := l.lookBack(q.Height)
+	if err != nil {
+		return nil, err
+	}
+	return new(q.Payee < b.accounts.len && protocol.NameMatches(b.name(q.Payee), q.Search)), nil
+}
+
 // NameParties adds the name of the other account in each line of a view's statement. There is no directory: a
 // member learns names only in this way, and from requests and receipts. During a rush it adds none, to save bytes.
 func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {

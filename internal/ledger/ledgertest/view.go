@@ -146,6 +146,8 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 	case protocol.QuerySpends:
 		view.Spends, err = c.ledger.Spends(q.Height, q.Spends)
 		c.history.tell(q, view.Spends)
+	case protocol.QueryMatch:
+		view.Match, err = c.ledger.Match(q)
 	case protocol.QueryName:
 		view.Names, err = c.ledger.OwnName(q)
 	case protocol.QueryUpdate:

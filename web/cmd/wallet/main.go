@@ -46,6 +46,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"readRequest":       bridge.Func(w.ReadRequest),
 		"draft":             bridge.Func(w.Draft),
 		"noteRoom":          bridge.Func(w.NoteRoom),
+		"checkPayee":        bridge.Func(w.CheckPayee),
 		"draftRefund":       bridge.Func(w.DraftRefund),
 		"prepare":           bridge.Func(w.Prepare),
 		"pay":               bridge.Func(w.Pay),

@@ -216,6 +216,19 @@ export default {
     endsHere: "Its standing orders stop too. Set them up again on another device.",
   },
 
+  nameCheck: {
+    label: "Their name (optional)",
+    hint: "With signal, we check that it goes with this number.",
+    asking: "Checking the name…",
+    /** @type {(account: string, name: string) => string} */
+    matches: (account, name) => `The name matches: account ${account} is under “${name}”.`,
+    /** @param {string} name */
+    differs: (name) => `The name does not match: this account is not under “${name}”. Check the number and their full name before you pay.`,
+    notChecked: "The name was not checked.",
+    needsSignal: "That needs signal, so read the number again before you pay.",
+    tooMany: "Your account has checked many names today, so read the number again before you pay.",
+  },
+
   gap: {
     fetching: (amount) => `This device has ${amount}. Looking for the rest in your account…`,
     asking: "Checking with the cooperative…",

@@ -216,6 +216,19 @@ export default {
     endsHere: "Sus pagos periódicos también terminan. Créalos de nuevo en otro dispositivo.",
   },
 
+  nameCheck: {
+    label: "Su nombre (opcional)",
+    hint: "Con señal, comprobamos que corresponde a este número.",
+    asking: "Comprobando el nombre…",
+    /** @type {(account: string, name: string) => string} */
+    matches: (account, name) => `El nombre coincide: la cuenta ${account} está a nombre de «${name}».`,
+    /** @param {string} name */
+    differs: (name) => `El nombre no coincide: esta cuenta no está a nombre de «${name}». Revisa el número y su nombre completo antes de pagar.`,
+    notChecked: "No se ha comprobado el nombre.",
+    needsSignal: "Para eso hace falta señal, así que revisa el número antes de pagar.",
+    tooMany: "Tu cuenta ya ha comprobado muchos nombres hoy, así que revisa el número antes de pagar.",
+  },
+
   gap: {
     fetching: (amount) => `Este dispositivo tiene ${amount}. Buscando el resto en tu cuenta…`,
     asking: "Consultando a la cooperativa…",

@@ -13,6 +13,7 @@ import { present } from "../shell.js";
 import { change, changeAtOnce, state } from "../state.js";
 import { syncBriefly, syncSoon } from "../sync.js";
 import { noTopUps } from "./funds.js";
+import { expectedName, withNameCheck } from "./namecheck.js";
 import { aboutPayment, showPaid, unsure } from "./payment.js";
 
 export function pay(_, signal) {
@@ -70,6 +71,7 @@ function details(draft) {
   }
   const fields = [
     draft.account ? payee(draft) : field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric", value: entered.account }),
+    !draft.name && !attestedName(draft.account) && expectedName(entered.expected),
     draft.most > 0 && notice("info", (draft.reference ? t.pay.inParts : t.pay.ownCount)(money(draft.most))),
     amountField(t.amount, { required: true, autofocus: true, value: entered.amount, hint: t.pay.available(money(state.remaining)) }),
     !draft.reference && !draft.most && noteField({ till: draft.till }, { value: entered.note }),
@@ -110,7 +112,7 @@ function confirm(draft, signal) {
     stepBack: draft.form && (() => present(details, draft.form)),
     body: [
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
-      payee(draft),
+      withNameCheck(payee(draft), draft.account, draft.form?.entered.expected),
       draft.unheard && notice("warn", t.bills.unheard(dated(draft.made))),
       draft.repeats && repeatQuestion(draft),
       draft.earlier > 0 && notice("info", t.pay.earlier(money(draft.earlier))),
