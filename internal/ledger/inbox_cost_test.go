@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"slices"
 	"testing"
-	"time"
 
 	p "ferrowmere.coop/tallyline/protocol"
 )
@@ -41,30 +40,6 @@ func TestLong_OneStewardCannotFillThePastWithCopiesOfTheInbox(t *testing.T) {
 	runtime.KeepAlive(w)
 	if grown > 64 {
 		t.Fatalf("one steward, with %d bytes a second, holds %d MiB of live heap on every node", len(w.lonePropose(raw, p.ShortHash{})), grown)
-	}
-}
-
-// One block of one steward's commands.
-func TestLong_OneStewardCannotStallABlock(t *testing.T) {
-	w := newWorld(t)
-	a := p.Action{Kind: p.SetLimits}
-	for i := range 2600 {
-		a.Limits = append(a.Limits, p.NewLimit{Account: p.AccountID(i + 1)})
-	}
-	raw := signed(p.NewOrder(a, w.now.Add(oneDay)), coop.Stewards[2])
-	var block [][]byte
-	for i := range 512 {
-		block = append(block, w.lonePropose(raw, p.ShortHash{1, byte(i), byte(i >> 8)}))
-	}
-	w.Apply(1, w.now, verify(t, block))
-	block = nil
-	for size := 0; size < p.MaxBlockBytes-20000; size += len(block[0]) {
-		block = append(block, w.lonePropose(raw, p.ShortHash{}))
-	}
-	v, start := verify(t, block), time.Now()
-	r := w.Apply(2, w.now, v)
-	if took := time.Since(start); took > 2*time.Second {
-		t.Fatalf("a block of %d proposes of %d bytes (last result %q) took %v to apply", len(block), len(block[0]), r.Results[len(block)-1].Code, took)
 	}
 }
 

@@ -29,19 +29,7 @@ func TestLong_OneStewardCannotStallSyncs(t *testing.T) {
 	m := c.enrol()
 	_, eve := c.twoOfThree()
 	ledger := c.Roster.Ledger
-	worst := func(d time.Duration) (worst time.Duration, n int) {
-		for end := time.Now().Add(d); time.Now().Before(end); n++ {
-			start := time.Now()
-			if err := m.sync(c.ctx); err != nil {
-				t.Log("sync:", err)
-			}
-			worst = max(worst, time.Since(start))
-			time.Sleep(100 * time.Millisecond)
-		}
-		return
-	}
-	base, n := worst(3 * time.Second)
-	t.Logf("before: %d syncs in 3 s, the slowest %v", n, base)
+	c.costliestSync(c.ctx, m, 3*time.Second)
 	a := p.Action{Kind: p.SetLimits}
 	for i := range 3800 {
 		a.Limits = append(a.Limits, p.NewLimit{Account: p.AccountID(i%100 + 1)})
@@ -50,6 +38,7 @@ func TestLong_OneStewardCannotStallSyncs(t *testing.T) {
 	o.Sign(ledger, eve)
 	raw := p.Command{Order: o}.Encode(ledger)
 	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
 	var sent atomic.Int64
 	var group sync.WaitGroup
 	for _, node := range c.Roster.Charter.Nodes {
@@ -66,11 +55,11 @@ func TestLong_OneStewardCannotStallSyncs(t *testing.T) {
 			}
 		})
 	}
-	during, n := worst(60 * time.Second)
+	during := c.costliestSync(c.ctx, m, 60*time.Second)
 	stop()
 	group.Wait()
-	t.Logf("during: %d syncs in 60 s, the slowest %v; %d proposes sent", n, during, sent.Load())
-	require.Less(t, during, 5*time.Second)
+	t.Logf("%d proposes sent", sent.Load())
+	c.requireNoStall(during)
 }
 
 func TestOneStewardCannotHideAnothersSignature(t *testing.T) {

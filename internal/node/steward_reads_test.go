@@ -138,20 +138,9 @@ func TestLong_OneStewardsChosenReportCannotStallSyncs(t *testing.T) {
 	group.Wait()
 	ctx, stop := context.WithTimeout(context.Background(), 100*time.Second)
 	defer stop()
-	worst := func(d time.Duration) (worst time.Duration, n int) {
-		for end := time.Now().Add(d); time.Now().Before(end); n++ {
-			start := time.Now()
-			if _, err := c.client.Sync(ctx, m.device, 0); err != nil {
-				t.Log("sync:", err)
-			}
-			worst = max(worst, time.Since(start))
-			time.Sleep(100 * time.Millisecond)
-		}
-		return
-	}
-	base, n := worst(3 * time.Second)
-	recent := fixture.Must(c.client.Recent(ctx))
-	t.Logf("before: %d syncs in 3 s, the slowest %v; %d blocks since the old height", n, base, recent.Height-old)
+	c.costliestSync(ctx, m, 3*time.Second)
+	recent := fixture.Must(m.client.Recent(ctx))
+	t.Logf("%d blocks since the old height", recent.Height-old)
 	var answered atomic.Int64
 	for _, node := range c.Roster.Charter.Nodes {
 		q := p.Query{Kind: p.QueryReport, Report: p.Chosen, Alone: true, Height: old, Node: node.Key, Time: recent.Time}
@@ -171,11 +160,11 @@ func TestLong_OneStewardsChosenReportCannotStallSyncs(t *testing.T) {
 			})
 		}
 	}
-	during, n := worst(30 * time.Second)
+	during := c.costliestSync(ctx, m, 30*time.Second)
 	stop()
 	group.Wait()
-	t.Logf("during: %d syncs in 30 s, the slowest %v; %d reports of 2 KB answered", n, during, answered.Load())
-	require.Less(t, during, 5*time.Second) // the limit of TestLong_OneStewardCannotStallSyncs
+	t.Logf("%d reports of 2 KB answered", answered.Load())
+	c.requireNoStall(during)
 }
 
 // With its peers gone, a node keeps each read waiting for a signature. It takes 32 from one steward, and refuses the rest.
