@@ -36,6 +36,9 @@ func TestAnOutsiderAuditsWithOnlyTheCharter(t *testing.T) {
 	w.equal("a copy over a key", w.operate(1, "tallyline-node backup --dir %s --to %s --no-key", node, w.Nodes[1].Dir).Error, "file_exists")
 	w.equal("keys in the copy", len(fixture.Must(filepath.Glob(w.path("copy/*.key")))), 0)
 	w.equal("spends in the copy", w.operate(0, "tallyline-node audit --dir copy --charter charter.json").Spends, 4)
+	w.equal("spends lately", w.operate(0, "tallyline-node audit --dir copy --from 2020-01-01").Spends, 4)
+	w.equal("spends long ago", w.operate(0, "tallyline-node audit --dir copy --to 2020-12-31").Spends, 0)
+	w.says(w.operate(1, "tallyline-node audit --dir copy --from 2999-01-01").Message, "use a newer copy")
 	w.check(os.Remove(filepath.Join(node, "node.key")))
 	w.equal("spends in the node's folder", w.operate(0, "tallyline-node audit --dir %s", node).Spends, 4)
 

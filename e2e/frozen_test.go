@@ -91,7 +91,7 @@ func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
 	node, want := w.thaw(), frozenFindings()
 	roster := fixture.Must(membership.LoadRoster(node))
 	verifiers := verifiersOf(node, roster)
-	found, err := store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, roster.BlockVerifier)
+	found, err := store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, roster.BlockVerifier, store.Scope{})
 	if err != nil {
 		t.Fatalf("%v\nThis build cannot replay what an earlier one wrote. See testdata/frozen/README.md.", err)
 	}
@@ -105,7 +105,7 @@ func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
 	w.equal("blocks replayed, since the checkpoint's format is an older one", replayed, want.Height)
 	w.check(stored.Reindex(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers}))
 	w.check(stored.Close())
-	w.equal("with the index built again", fixture.Must(store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, roster.BlockVerifier)), want)
+	w.equal("with the index built again", fixture.Must(store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, roster.BlockVerifier, store.Scope{})), want)
 }
 
 func TestFrozenExportStillVerifies(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,12 +30,19 @@ type audited struct {
 }
 
 func (r audited) Text(w io.Writer) {
-	fmt.Fprintf(w, "Replayed %d blocks with %d spends; %d certificates prove them up to block %d.\n", r.Height, r.Spends, r.Certificates, r.Certified)
+	spends := strings.TrimSpace(fmt.Sprintf("%d spends %s", r.Spends, r.Days))
+	fmt.Fprintf(w, "Replayed %d blocks with %s; %d certificates prove them up to block %d.\n", max(r.Height, r.Opening)-r.Opening, spends, r.Certificates, r.Certified)
 	if !r.OK {
 		return
 	}
 	fmt.Fprintf(w, "ok: every signature is good, no account is beyond its limit, and the balances sum to zero.\nLedger: %s\nProved until: %s\nLast outcome: %s\n",
 		r.Ledger, r.Time.Std().Format(time.RFC3339), r.Outcome)
+	if r.Opening > 0 {
+		fmt.Fprintf(w, "It began from the state after block %d, as more than a third of the nodes signed it. No earlier block was checked.\n", r.Opening)
+	}
+	if r.Time < r.Days.Until {
+		fmt.Fprintln(w, "The archive ends before the period does.")
+	}
 	if r.Height > r.Certified {
 		fmt.Fprintf(w, "The blocks after %d keep the rules, but no certificate here shows that the committee agreed on them.\n", r.Certified)
 	}
@@ -51,21 +59,28 @@ func (r audited) Text(w io.Writer) {
 
 func auditCommand() *cobra.Command {
 	var dir, charter string
+	var days protocol.Days
 	cmd := &cobra.Command{
-		Use:   "audit --dir DIR [--charter FILE]",
-		Short: "Replay a stopped node's archive, or a backup, and check all of it",
+		Use:   "audit --dir DIR [--charter FILE] [--from DATE] [--to DATE]",
+		Short: "Replay a stopped node's archive, or a backup, and check all of it or a period",
 		Long: `Replay the archive of a stopped node, or of a backup, from the first block.
 
 It checks every signature, certificate and checksum, that no account ever went
 beyond its balance plus limit, and that the checkpoints and the history index are
-what the archive gives. It needs no secret key, and changes nothing.`,
+what the archive gives. It needs no secret key, and changes nothing.
+
+With --from or --to it checks only those days. It starts from the last state before
+them that the nodes have signed, of which a node and its backups keep one a month.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
-			return audit(cmd.Context(), home.At(dir), charter)
+			progress := cli.NewProgress()
+			defer progress.End()
+			return audit(cmd.Context(), home.At(dir), charter, store.Scope{Days: days, Progress: progress.Show})
 		}),
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder, or the backup's")
 	cmd.Flags().StringVar(&charter, "charter", "", "a charter `FILE` that you trust, to use in place of the folder's")
+	cli.DaysFlags(cmd, &days)
 	cli.Require(cmd, "dir")
 	return cmd
 }
@@ -86,14 +101,17 @@ func withSaved(trusted *protocol.Roster, folder *home.Home) (*protocol.Roster, e
 	return saved, nil
 }
 
-func audit(ctx context.Context, folder *home.Home, charter string) (cli.Result, error) {
+func audit(ctx context.Context, folder *home.Home, charter string, scope store.Scope) (cli.Result, error) {
 	roster, err := cli.ReadCharter(cmp.Or(charter, folder.CharterFile()))
 	if err != nil {
 		return nil, err
 	}
 	r := audited{Ledger: roster.Ledger, ownCharter: charter != ""}
 	if roster, err = withSaved(roster, folder); err == nil {
-		r.Findings, err = store.Audit(ctx, disk.OS, folder.StoreDir(), roster, roster.BlockVerifier)
+		r.Findings, err = store.Audit(ctx, disk.OS, folder.StoreDir(), roster, roster.BlockVerifier, scope)
+	}
+	if err == nil && r.Time < scope.From {
+		return nil, cli.Errorf(protocol.Malformed, "the archive has no certificate from %s or later; use a newer copy", scope.From.Day())
 	}
 	if err == nil && r.Certified == 0 {
 		err = errors.New("the archive has no certificate, so anybody could have made it")
@@ -110,6 +128,9 @@ func audit(ctx context.Context, folder *home.Home, charter string) (cli.Result, 
 	}
 	if errors.Is(err, errOtherHistory) {
 		advice = "one of the two was lost in a rollback, or signed with a former committee's keys"
+	}
+	if errors.Is(err, store.ErrBadOpening) {
+		advice = "move that file away, and an audit starts from an earlier one"
 	}
 	r.Error = &protocol.Error{Code: auditFailed, Message: fmt.Sprintf("%v; %s", err, advice)}
 	return r, r.Error

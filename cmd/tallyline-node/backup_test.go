@@ -71,11 +71,11 @@ func TestTheDailyBackupNeverSpoilsAGoodBackup(t *testing.T) {
 			handOver()
 			handOver()
 			fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
-			fixture.Must(audit(t.Context(), home.At(backup), ""))
+			fixture.Must(audit(t.Context(), home.At(backup), "", store.Scope{}))
 
 			mishap(t, node, snapshot)
 			_, backupErr := copyNode(t.Context(), node.Dir, backup, false)
-			_, err := audit(t.Context(), home.At(backup), "")
+			_, err := audit(t.Context(), home.At(backup), "", store.Scope{})
 			require.NoError(t, err, "after a backup that said: %v", backupErr)
 		})
 	}
@@ -97,12 +97,12 @@ func TestABackupThatCannotBeBroughtUpToDateSaysSo(t *testing.T) {
 			backup := filepath.Join(t.TempDir(), "backup")
 			handOver()
 			fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
-			before := fixture.Must(audit(t.Context(), home.At(backup), ""))
+			before := fixture.Must(audit(t.Context(), home.At(backup), "", store.Scope{}))
 			handOver()
 			require.NoError(t, mishap(node))
 			_, err := copyNode(t.Context(), node.Dir, backup, false)
 			require.Error(t, err)
-			require.Equal(t, before, fixture.Must(audit(t.Context(), home.At(backup), "")))
+			require.Equal(t, before, fixture.Must(audit(t.Context(), home.At(backup), "", store.Scope{})))
 		})
 	}
 }
@@ -136,7 +136,7 @@ func TestAnAuditFailsIfTheAuditorsHandoversAreOfAnotherHistory(t *testing.T) {
 	require.NoError(t, home.WriteJSON(charter, coop.Charter))
 	auditBy := func(known *protocol.Roster, folder *home.Home) error {
 		require.NoError(t, os.WriteFile(charter+cli.HandoversSuffix, known.HandoversText(), 0o600))
-		_, err := audit(t.Context(), folder, charter)
+		_, err := audit(t.Context(), folder, charter, store.Scope{})
 		return err
 	}
 	require.NoError(t, auditBy(fixture.Must(membership.LoadRoster(early)), node), "the auditor knows fewer")

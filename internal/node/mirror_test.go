@@ -78,7 +78,7 @@ func (m *follower) awaitLevel(i int) uint64 {
 func (m *follower) audit() store.Findings {
 	require.NoError(m.c.t, m.stop())
 	roster := fixture.Must(membership.LoadRoster(m.Home))
-	found, err := store.Audit(m.c.ctx, disk.OS, m.StoreDir(), roster, roster.BlockVerifier)
+	found, err := store.Audit(m.c.ctx, disk.OS, m.StoreDir(), roster, roster.BlockVerifier, store.Scope{})
 	require.NoError(m.c.t, err)
 	return found
 }

@@ -77,7 +77,7 @@ func (c *committee) becomeWhole(nodes ...int) {
 func (c *committee) auditStopped(i int) {
 	c.Nodes[i].Stop()
 	roster := c.client.Roster()
-	fixture.Must(store.Audit(c.ctx, disk.OS, c.Nodes[i].StoreDir(), roster, roster.BlockVerifier))
+	fixture.Must(store.Audit(c.ctx, disk.OS, c.Nodes[i].StoreDir(), roster, roster.BlockVerifier, store.Scope{}))
 }
 
 func TestLong_AnEmptiedNodeVotesFromASnapshotAndAnswersForHistoryOnlyOnceItHasIt(t *testing.T) {

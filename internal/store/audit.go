@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
@@ -18,8 +19,11 @@ import (
 
 // Findings say how far an audit came.
 type Findings struct {
-	Height uint64 `json:"height"`
-	Spends uint64 `json:"spends"`
+	Days protocol.Days `json:"period,omitzero"`
+	// Opening is the height of the signed state from which it started, if not from the first block.
+	Opening uint64 `json:"opening,omitzero"`
+	Height  uint64 `json:"height"`
+	Spends  uint64 `json:"spends"` // within the days
 	// Certified is the last height that a kept certificate proves. Only a
 	// node that was killed, or a backup, has blocks beyond it.
 	Certified    uint64 `json:"certified"`
@@ -36,10 +40,19 @@ type Findings struct {
 	Outcome protocol.Hash `json:"outcome"` // the hash of the last, which vouches for all
 }
 
-// Audit replays the archive of a store that is not in use, from the first block. It checks every
-// signature, certificate and checksum, and the invariant; and that the checkpoints and the index
-// are what the archive gives. It needs no secret, stops at the first fault, and changes nothing.
-func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Roster, verifiers protocol.Verifiers) (Findings, error) {
+// A Scope says which days to audit. The zero Scope is all of them.
+type Scope struct {
+	protocol.Days
+	Progress func(step string, done, total int64) // may be nil
+}
+
+// Audit replays the archive of a store that is not in use, from the first block. It checks every signature, certificate
+// and checksum, and the invariant; and that the checkpoints, the openings and the index are what the archive gives.
+// It needs no secret, stops at the first fault, and changes nothing.
+//
+// For only some days, it replays from the last opening before them to the first certificate after them, and checks only
+// those blocks and the openings among them. So it vouches for the opening from which the next period's audit starts.
+func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Roster, verifiers protocol.Verifiers, scope Scope) (Findings, error) {
 	if _, err := fsys.Stat(folder); err != nil {
 		return Findings{}, fmt.Errorf("there is no archive yet: %w", err)
 	}
@@ -53,42 +66,79 @@ func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Ro
 	if err != nil {
 		return Findings{}, err
 	}
-	a := &auditor{
-		roster: roster, ledger: ledger.New(roster.Charter), postings: history.NewDigest(),
-		certificates: certificates{archive: reader},
+	a := &auditor{scope: scope, roster: roster, postings: history.NewDigest(), certificates: certificates{archive: reader}, openings: openingsBeside(checkpointsIn(fsys, folder))}
+	if a.ledger, err = openBefore(a.openings, roster, scope.From); err != nil {
+		return Findings{}, err
+	}
+	a.Days, a.Opening, a.began = scope.Days, a.ledger.Height(), max(a.ledger.Time(), roster.Charter.Founded)
+	a.openingsAt, _ = signaturesOf(a.openings).Heights() // There need be none.
+	if a.Days != (protocol.Days{}) {
+		err := a.replay(ctx, verifiers)
+		return a.Findings, err
 	}
 	a.states, err = checkpointDigests(checkpointsIn(fsys, folder))
 	var indexErr error
-	a.Indexed, a.index, indexErr = history.Inspect(fsys, fsys.PathJoin(folder, indexFolder), reader, reader.Height())
-	replayErr := Replay(ctx, a.ledger, verifiers, decodeBlocks(reader, 1), a.block)
-	if replayErr == nil {
-		replayErr = a.ledger.Check()
-	}
+	a.Indexed, a.index, indexErr = history.Inspect(fsys, fsys.PathJoin(folder, indexFolder), reader, reader.Height(), func(height uint64) {
+		a.show("Checking the index", int64(height), int64(reader.Height()))
+	})
+	replayErr := a.replay(ctx, verifiers)
 	return a.Findings, errors.Join(replayErr, archive.Inspect(fsys, blocks), err, indexErr)
 }
 
 type auditor struct {
 	Findings
+	scope        Scope
+	began        protocol.Time
 	roster       *protocol.Roster
 	ledger       *ledger.Ledger
 	certificates certificates
 	postings     *history.Digest
 	index        protocol.Hash            // of the index's postings
 	states       map[uint64]protocol.Hash // of each checkpoint
+	openings     disk.Series
+	openingsAt   []uint64
+}
+
+var errDaysOver = errors.New("the days are over")
+
+func (a *auditor) replay(ctx context.Context, verifiers protocol.Verifiers) error {
+	blocks := a.certificates.archive
+	err := Replay(ctx, a.ledger, verifiers, decodeBlocks(blocks, a.Opening+1), func(applied *ledger.Applied) error {
+		switch err := a.block(applied); {
+		case err != nil:
+			return err
+		case a.Days.Until == 0:
+			a.show("Replaying", int64(a.Height-a.Opening), int64(blocks.Height()-a.Opening))
+		case a.Time < a.Days.Until:
+			a.show("Replaying", int64(a.Time-a.began), int64(a.Days.Until-a.began))
+		default:
+			return errDaysOver
+		}
+		return nil
+	})
+	if err != nil && err != errDaysOver {
+		return err
+	}
+	return a.ledger.Check()
+}
+
+func (a *auditor) show(step string, done, total int64) {
+	if a.scope.Progress != nil {
+		a.scope.Progress(step, done, total)
+	}
 }
 
 func (a *auditor) block(applied *ledger.Applied) error {
-	height := applied.Outcome.Height
+	height, at := applied.Outcome.Height, applied.Outcome.Time
 	if err := a.checkCertificate(applied); err != nil {
 		return fmt.Errorf("the certificate of block %d: %w", height, err)
 	}
 	for i := range applied.Postings {
-		a.postings.Add(&applied.Postings[i])
-		a.Spends += uint64(applied.Postings[i].Run.Count)
-		if p := &applied.Postings[i]; p.Kind == protocol.MovedByOpening && p.To == protocol.Reserve {
-			a.OpeningDebts += p.Amount
-		} else if p.Kind == protocol.MovedByOpening {
-			a.OpeningCredits += p.Amount
+		if height <= a.Indexed {
+			a.postings.Add(&applied.Postings[i])
+		}
+		if a.Days.From <= at && (at < a.Days.Until || a.Days.Until == 0) {
+			a.count(&applied.Postings[i])
 		}
 	}
 	for _, tailKey := range applied.Block.TailKeys {
@@ -102,6 +152,31 @@ func (a *auditor) block(applied *ledger.Applied) error {
 	}
 	if saved, ok := a.states[height]; ok && saved != digestOf(a.ledger.Snapshot()) {
 		return fmt.Errorf("the checkpoint at height %d differs from the archive; remove it", height)
+	}
+	return a.checkOpening(height)
+}
+
+func (f *Findings) count(p *protocol.Posting) {
+	f.Spends += uint64(p.Run.Count)
+	if p.Kind == protocol.MovedByOpening && p.To == protocol.Reserve {
+		f.OpeningDebts += p.Amount
+	} else if p.Kind == protocol.MovedByOpening {
+		f.OpeningCredits += p.Amount
+	}
+}
+
+func (a *auditor) checkOpening(height uint64) error {
+	if _, found := slices.BinarySearch(a.openingsAt, height); !found {
+		return nil
+	}
+	err := checkpointFormat.Load(a.openings.FS, a.openings.Path(height), func(state io.Reader) error {
+		if digestOf(bufio.NewReader(state)) != digestOf(a.ledger.Snapshot()) {
+			return errors.New("it differs from the archive")
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, disk.ErrOtherFormat) && !errors.Is(err, fs.ErrNotExist) { // No audit would start from those.
+		return badOpening(a.openings, height, err)
 	}
 	return nil
 }

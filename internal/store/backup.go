@@ -39,7 +39,7 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, ready func(epoch u
 		return 0, err
 	}
 	// These may be of other blocks than the copy gets.
-	err = errors.Join(removeCheckpoints(checkpointsIn(fsys, to), above(target.Height())), history.Discard(fsys, fsys.PathJoin(to, indexFolder)))
+	err = errors.Join(dropStatesAbove(checkpointsIn(fsys, to), target.Height()), history.Discard(fsys, fsys.PathJoin(to, indexFolder)))
 	if err = cmp.Or(err, target.CheckSource(source)); err == nil && ready != nil {
 		err = withLastEpoch(source, ready)
 	}
@@ -50,7 +50,7 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, ready func(epoch u
 	return target.Height(), err
 }
 
-// CopyCheckpoint follows a Copy that has succeeded. It adds the source's newest checkpoint that is intact, and that the copy has a
+// CopyCheckpoint follows a Copy that has succeeded. It adds the source's openings, and its newest checkpoint that is intact, and that the copy has a
 // certificate for, and returns its height, or 0. Given a roster, it does not trust the source, and takes only one that f+1 nodes have signed.
 func CopyCheckpoint(fsys disk.FS, from, to string, roster *protocol.Roster) (uint64, error) {
 	lock, err := lock(fsys, to)
@@ -64,7 +64,7 @@ func CopyCheckpoint(fsys disk.FS, from, to string, roster *protocol.Roster) (uin
 	}
 	certified, err := copied.LastCertificate()
 	source, target := checkpointsIn(fsys, from), checkpointsIn(fsys, to)
-	if err := errors.Join(err, disk.Prepare(fsys, target.Folder)); err != nil {
+	if err := errors.Join(err, disk.Prepare(fsys, target.Folder), copyOpenings(openingsBeside(source), openingsBeside(target), certified.Height)); err != nil {
 		return 0, err
 	}
 	heights, _ := source.Heights() // A mirror has none.

@@ -67,6 +67,10 @@ func removeCheckpoints(checkpoints disk.Series, needless func(height uint64) boo
 	return errors.Join(removeIf(signaturesOf(checkpoints), needless), removeIf(checkpoints, needless))
 }
 
+func dropStatesAbove(checkpoints disk.Series, top uint64) error {
+	return errors.Join(removeCheckpoints(checkpoints, above(top)), removeCheckpoints(openingsBeside(checkpoints), above(top)))
+}
+
 // removeIf durably removes some files of a series.
 func removeIf(files disk.Series, needless func(height uint64) bool) error {
 	heights, err := files.Heights()

@@ -103,7 +103,7 @@ func Open(folder string, o Options) (*Store, error) {
 // openDerived opens the index, and drops whatever was made from blocks that the archive no longer has.
 // It comes before any block is appended, since a recovery may put other blocks at those heights.
 func (s *Store) openDerived(fsys disk.FS, index string, generation int) (err error) {
-	if err := removeCheckpoints(s.checkpoints, above(s.Height())); err != nil {
+	if err := dropStatesAbove(s.checkpoints, s.Height()); err != nil {
 		return err
 	}
 	if s.History, err = history.Open(fsys, index, s.archive, generation, s.log); err != nil || s.History.Height() <= s.Height() {

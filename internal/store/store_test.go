@@ -196,10 +196,10 @@ func TestAuditFailsALostHistoryThatEndsAtAHandover(t *testing.T) {
 				}
 			}
 		}
-		_, err := Audit(t.Context(), mem, folder, roster, s.Verifiers)
+		_, err := Audit(t.Context(), mem, folder, roster, s.Verifiers, Scope{})
 		require.ErrorContains(t, err, "another history", name)
 
-		_, err = Audit(t.Context(), mem, folder, fixture.Must(s.Roster.Follow(s.handovers...)), s.Verifiers)
+		_, err = Audit(t.Context(), mem, folder, fixture.Must(s.Roster.Follow(s.handovers...)), s.Verifiers, Scope{})
 		require.NoError(t, err, "by its own handovers")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,6 +33,7 @@ type story struct {
 	handovers []protocol.Confirmation
 	chapters  []chapter // from height 1
 	spends    uint64
+	pace      time.Duration // of its blocks, if that is over a millisecond
 }
 
 type chapter struct {
@@ -43,7 +45,11 @@ type chapter struct {
 var theStory = sync.OnceValue(func() *story { return newStory(3, "") })
 
 func newStory(runLength uint64, ref string) *story {
-	s, rng := &story{Coop: fixture.New("store", 4)}, rand.New(rand.NewPCG(1, 1))
+	return newStoryEvery(time.Millisecond, runLength, ref)
+}
+
+func newStoryEvery(pace time.Duration, runLength uint64, ref string) *story {
+	s, rng := &story{Coop: fixture.New("store", 4), pace: pace}, rand.New(rand.NewPCG(1, 1))
 	l, expires := ledger.New(s.Charter), fixture.Founded.Add(fixture.Lifetime)
 	open := protocol.Action{Kind: protocol.OpenAccounts}
 	var logs []*fixture.Log
@@ -70,6 +76,7 @@ func newStory(runLength uint64, ref string) *story {
 		}
 		commands := [][]byte{sync(first, log.Last(), protocol.Request{Number: height, Demand: protocol.Demand{Need: 1}})}
 		if height == handover {
+			expires = expires.Add(protocol.PeriodOf((handover * pace).Truncate(time.Hour)))
 			commands = slices.Insert(commands, 0, s.Order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: fixture.Committee(1, 4)}, expires))
 		}
 		s.apply(l, commands...)
@@ -86,7 +93,7 @@ func (s *story) apply(l *ledger.Ledger, commands ...[]byte) {
 		}
 		verified = append(verified, v)
 	}
-	applied := l.Apply(l.Height()+1, fixture.Founded+protocol.Time(l.Height()), verified)
+	applied := l.Apply(l.Height()+1, fixture.Founded.Add(protocol.PeriodOf(max(s.pace, time.Millisecond)*time.Duration(l.Height()))), verified)
 	certificate := s.Certify(applied.Outcome, 3, s.handovers...)
 	if applied.Committee != nil {
 		s.handovers = append(s.handovers, *applied.Handover(certificate))
@@ -209,5 +216,5 @@ func (s *story) reopen(t *testing.T, fsys disk.FS, promised uint64) {
 }
 
 func (s *story) audit(fsys disk.FS, folder string) (Findings, error) {
-	return Audit(context.Background(), fsys, folder, s.Roster, s.Verifiers)
+	return Audit(context.Background(), fsys, folder, s.Roster, s.Verifiers, Scope{})
 }

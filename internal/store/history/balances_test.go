@@ -130,7 +130,7 @@ func TestInspectFindsAWrongSheet(t *testing.T) {
 	a, disk := longRuns(3), vfs.NewMem()
 	x := a.open(t, disk, 1)
 	require.NoError(t, errors.Join(a.addTo(x, 3), x.Flush(), x.db.Set(sheetKey(2, 0), make([]byte, sparsePage), pebble.NoSync), x.Flush(), x.Close()))
-	_, _, err := Inspect(disk, folder, a, 3)
+	_, _, err := Inspect(disk, folder, a, 3, func(uint64) {})
 	require.ErrorContains(t, err, "balances after posting 2")
 }
 

@@ -390,7 +390,7 @@ func TestInspectFindsAMissingTable(t *testing.T) {
 	x := m.open(t, mem, 40)
 	require.NoError(t, errors.Join(m.addTo(x, 60), x.Flush(), x.Close()))
 	for _, limit := range []uint64{30, 99} {
-		if height, _, err := Inspect(mem, folder, m, limit); height != min(limit, 60) || err != nil {
+		if height, _, err := Inspect(mem, folder, m, limit, func(uint64) {}); height != min(limit, 60) || err != nil {
 			t.Fatalf("a good index: height %d, %v", height, err)
 		}
 	}
@@ -400,7 +400,7 @@ func TestInspectFindsAMissingTable(t *testing.T) {
 		r.check(x.db.Delete(tableKey(0, first.last), pebble.NoSync))
 	}))
 	require.NoError(t, errors.Join(x.Flush(), x.Close()))
-	if _, _, err := Inspect(mem, folder, m, 99); !errors.Is(err, ErrDamaged) {
+	if _, _, err := Inspect(mem, folder, m, 99, func(uint64) {}); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("got %v, want ErrDamaged", err)
 	}
 }
@@ -414,7 +414,7 @@ func TestNothingIsLeftOfBlocksAfterTheLastWholeGeneration(t *testing.T) {
 	require.NoError(t, m.addTo(x, 30))
 	m.checkSpends(t, x, 30)
 	require.NoError(t, errors.Join(x.Flush(), x.Close()))
-	_, _, err := Inspect(mem, folder, m, 99)
+	_, _, err := Inspect(mem, folder, m, 99, func(uint64) {})
 	require.NoError(t, err)
 }
 
@@ -436,7 +436,7 @@ func TestAnIndexWhoseManifestIsCutShortComesBackRight(t *testing.T) {
 		}))
 		x := m.open(t, cut, 40)
 		require.NoError(t, errors.Join(m.addTo(x, 20), x.Flush(), x.db.Compact(t.Context(), []byte{0}, []byte{255}, false), x.Close()))
-		height, _, err := Inspect(cut, folder, m, 99)
+		height, _, err := Inspect(cut, folder, m, 99, func(uint64) {})
 		require.NoError(t, err, length)
 		require.EqualValues(t, 20, height, length)
 	}

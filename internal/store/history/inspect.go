@@ -35,7 +35,7 @@ func (d *Digest) Sum() protocol.Hash { return protocol.Hash(d.hash.Sum(nil)) }
 // Inspect reads an index that is not in use, as far as a height that its archive has, and checks that its items, its sheets and
 // its rows for runs are just those that its postings call for. It returns the height that it came to, and the digest
 // of the postings. An index that is absent, or waits to be built again, has height 0.
-func Inspect(fsys disk.FS, folder string, archive Archive, limit uint64) (height uint64, digest protocol.Hash, err error) {
+func Inspect(fsys disk.FS, folder string, archive Archive, limit uint64, reached func(height uint64)) (height uint64, digest protocol.Hash, err error) {
 	db, postings := newDatabase(fsys, folder, slog.New(slog.DiscardHandler)), NewDigest()
 	db.readOnly = true
 	if _, err = sealFormat.ReadFile(fsys, db.sealPath()); errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrOtherFormat) {
@@ -56,7 +56,7 @@ func Inspect(fsys disk.FS, folder string, archive Archive, limit uint64) (height
 	if err == nil {
 		err = x.browse(x.progress, func(r *reader) {
 			// Two sums of fingerprints are compared, so neither side need be sorted like the other.
-			if last := r.lastAt(limit); r.sumWanted(last, postings) != r.sumRuns(last)+r.sumItems(last) {
+			if last := r.lastAt(limit); r.sumWanted(last, postings, reached) != r.sumRuns(last)+r.sumItems(last) {
 				r.check(fmt.Errorf("its items do not match its %d postings", last))
 			}
 		})
@@ -68,7 +68,7 @@ func Inspect(fsys disk.FS, folder string, archive Archive, limit uint64) (height
 }
 
 // sumWanted sums up what the postings up to last call for, and adds them to a digest.
-func (r *reader) sumWanted(last uint64, postings *Digest) (sum uint64) {
+func (r *reader) sumWanted(last uint64, postings *Digest, reached func(height uint64)) (sum uint64) {
 	var accounts []protocol.AccountID
 	var bodies []byte
 	balances, sheets := new(sheet), map[uint64]bool{}
@@ -80,6 +80,7 @@ func (r *reader) sumWanted(last uint64, postings *Digest) (sum uint64) {
 		granted := r.row(number).granted
 		p := row{Posting: r.posting(number)}
 		postings.Add(&p.Posting)
+		reached(p.Height)
 		if balances.post(&p.Posting); sheets[number] && !reflect.DeepEqual(balances, r.savedSheet(number)) {
 			r.check(fmt.Errorf("its balances after posting %d are wrong", number))
 		}
