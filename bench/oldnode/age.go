@@ -40,6 +40,17 @@ const blockEvery = 200 * time.Millisecond
 // found makes a committee whose ledger has at least so many blocks, and returns its roster. Every device has paid.
 // Unless it has none, each block has one sync of one payment, but for the last stretch: see nearACheckpoint.
 func found(dir string, blocks uint64) (*local.Committee, *protocol.Roster, *traders) {
+	return foundWith(dir, blocks, func(a *ager) {
+		a.trade(len(a.traders.logs), 2000, sales(1, 1))
+		if blocks > 0 {
+			a.trade(int(blocks), 1, sales(1, 1))
+			a.nearACheckpoint()
+		}
+	})
+}
+
+// foundWith gives every device a grant, and then has past add about so many blocks.
+func foundWith(dir string, blocks uint64, past func(*ager)) (*local.Committee, *protocol.Roster, *traders) {
 	a := &ager{now: protocol.TimeOf(time.Now().Add(-time.Duration(blocks)*blockEvery - 24*time.Hour))}
 	a.Committee = fixture.Must(local.Create(local.Spec{Dir: dir, Binary: *binary, Port: *port, Nodes: *nodes, Amend: func(c *protocol.Charter) { c.Founded = a.now }}))
 	a.traders = &traders{ledger: a.Roster.Ledger, logs: make([]deviceLog, len(keys)**accounts)}
@@ -50,11 +61,7 @@ func found(dir string, blocks uint64) (*local.Committee, *protocol.Roster, *trad
 
 	a.openAccounts()
 	a.trade(len(a.traders.logs), 2000, sales(0, 0))
-	a.trade(len(a.traders.logs), 2000, sales(1, 1))
-	if blocks > 0 {
-		a.trade(int(blocks), 1, sales(1, 1))
-		a.nearACheckpoint()
-	}
+	past(a)
 	// A handover lets consensus begin at this height.
 	a.order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Bylaws: a.Roster.Charter.Bylaws, Nodes: a.Roster.Charter.Nodes}})
 	roster := fixture.Must(a.Roster.Follow(*a.last.Handover(*a.certify())))

@@ -4,6 +4,7 @@
 //	age.go     makes the ledger, with the real ledger and store
 //	traders.go makes the syncs, and times them
 //	trial.go   runs the nodes, and empties, restores or restarts one
+//	large.go   times syncs beside a steward's reads, and measures memory in a crowd
 package main
 
 import (
@@ -21,7 +22,7 @@ var (
 	binary   = flag.String("node", "bin/tallyline-node", "the node's program")
 	report   = flag.String("report", "", "a `file` for the results, as JSON")
 	port     = flag.Int("port", 0, "the first of 100 ports; 0 picks them")
-	cases    = flag.String("cases", "young,old,far", "which to run: a node is emptied at 1 million blocks (young) or 6 million (old), or restarted 300 ms away while commands fill half its line (far)")
+	cases    = flag.String("cases", "young,old,far", "which to run: a node is emptied at 1 million blocks (young) or 6 million (old), or restarted 300 ms away while commands fill half its line (far); a steward walks the accounts (reads); an outage ends (crowd)")
 	accounts = flag.Int("accounts", 300_000, "members, each with three devices")
 	nodes    = flag.Int("nodes", 7, "the committee's size")
 	mbit     = flag.Float64("mbit", 50, "the node's line, each way")
@@ -48,6 +49,11 @@ type result struct {
 	Usual      waits `json:"usual_wait_ms"`
 	Meanwhile  waits `json:"meanwhile_wait_ms"`
 	Afterwards waits `json:"afterwards_wait_ms"`
+
+	// The cases in large.go fill in only these.
+	Reads   []reading `json:"reads,omitempty"`
+	Crowd   float64   `json:"crowd_s,omitzero"`
+	PeakRSS int64     `json:"peak_rss_bytes,omitzero"`
 }
 
 func main() {
@@ -61,6 +67,10 @@ func main() {
 			results[name] = empty(uint64(6e6 * *scale))
 		case "far":
 			results[name] = restartFarAway()
+		case "reads":
+			results[name] = tryLarge((*large).readBeside)
+		case "crowd":
+			results[name] = tryLarge((*large).crowd)
 		default:
 			log.Fatalf("there is no case %q", name)
 		}
