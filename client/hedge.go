@@ -25,7 +25,7 @@ import (
 const (
 	// handshakeBytes is how much can be uploaded, at worst, in the time that a handshake takes.
 	handshakeBytes = 2400
-	// A handshake that is quicker than quickHandshake is at least half round trips, so twice as much can be.
+	// A handshake that is quicker than quickHandshake is nearly all round trips, so four times as much can be.
 	quickHandshake = 200 * time.Millisecond
 	// A handshake is slow once it has taken three times as long as usual, or handshakeSlack longer. None is usual beyond slowestHandshake.
 	handshakeSlack, slowestHandshake = 800 * time.Millisecond, 2 * time.Second
@@ -262,9 +262,10 @@ func (h *hedge[T]) send(c *call) {
 func (h *hedge[T]) patience(handshake time.Duration) time.Duration {
 	upload := handshake * time.Duration(h.question.size) / handshakeBytes
 	if handshake < quickHandshake {
-		upload /= 2
+		upload /= 4
 	}
-	link := max(handshake/2, upload) // as if the handshake's time were all latency, or all bandwidth
+	trips := max(handshake/2, min(handshake, h.client.options.Handshake, quickHandshake))
+	link := max(trips, upload) // as if the handshake's time were all latency, or all bandwidth
 	return h.client.patience() + h.question.work + link
 }
 
