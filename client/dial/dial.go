@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"sync"
@@ -31,8 +30,6 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Route says where a node listens, and how to secure the connection. The default is Pinned.
 	Route func(protocol.Node) (address string, config *tls.Config)
-	// Header goes with every call. With Route, it lets a simulation call as a browser does.
-	Header http.Header
 }
 
 // Pinned is the route to a node's API, which accepts only the node's own key.
@@ -146,7 +143,6 @@ func (t *Transport) post(ctx context.Context, c *conn, body []byte) (_ io.ReadCl
 		return nil, err
 	}
 	request.Header.Set("User-Agent", "") // which leaves it out
-	maps.Copy(request.Header, t.options.Header)
 	response, err := c.RoundTrip(request)
 	if err != nil {
 		return nil, err

@@ -1,11 +1,11 @@
 package phone
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"io"
 	"net"
-	"net/http"
 	"net/url"
 	"sync"
 	"time"
@@ -17,21 +17,6 @@ import (
 
 // staysOpen is how long the wallet takes a connection to be open after a reply.
 const staysOpen = 20 * time.Second
-
-// browserHeader is about what a phone's browser adds to a call from another origin.
-var browserHeader = http.Header{
-	"User-Agent":         {"Mozilla/5.0 (Linux; Android 10; K) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0.0.0 Mobile Safari/537.36"},
-	"Sec-Ch-Ua":          {`"Chromium";v="140", "Not=A?Brand";v="24"`},
-	"Sec-Ch-Ua-Mobile":   {"?1"},
-	"Sec-Ch-Ua-Platform": {`"Android"`},
-	"Sec-Fetch-Site":     {"cross-site"},
-	"Sec-Fetch-Mode":     {"cors"},
-	"Sec-Fetch-Dest":     {"empty"},
-	"Origin":             {"https://wallet.example"},
-	"Accept":             {"*/*"},
-	"Accept-Encoding":    {"gzip, deflate, br, zstd"},
-	"Accept-Language":    {"en-GB,en;q=0.9"},
-}
 
 // Route leads to a node's port for browsers, with the hybrid key exchange that they prefer. If
 // that port does not speak TLS, it leads to the command line's, so that no handshake is left out.
@@ -68,26 +53,37 @@ func (forgetful) Put(string, *tls.ClientSessionState)        {}
 // A Browser is a client.Transport that costs a node what a wallet's does. The caller must Close it.
 type Browser struct {
 	wire.Carrier
-	pool *dial.Transport
+	tcp func(ctx context.Context, network, address string) (net.Conn, error)
 
-	mu    sync.Mutex
-	links map[protocol.PublicKey]link
+	mu     sync.Mutex
+	links  map[protocol.PublicKey]link
+	closed bool
 }
 
 type link struct {
 	handshake time.Duration
 	replied   time.Time
+	idle      []*conn
 }
 
 // NewBrowser returns a browser with no connection open.
 func NewBrowser(tcp func(ctx context.Context, network, address string) (net.Conn, error)) *Browser {
-	b := &Browser{pool: dial.New(dial.Options{Dial: tcp, Route: Route, Header: browserHeader}), links: map[protocol.PublicKey]link{}}
+	b := &Browser{tcp: tcp, links: map[protocol.PublicKey]link{}}
 	b.Carrier = b.post
 	return b
 }
 
 // Close drops the connections.
-func (b *Browser) Close() { b.pool.Close() }
+func (b *Browser) Close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, l := range b.links {
+		for _, c := range l.idle {
+			c.hangUp()
+		}
+	}
+	b.closed = true
+}
 
 // Connect makes an empty call unless the node has replied lately, as a wallet does that was open when signal came back.
 func (b *Browser) Connect(ctx context.Context, node protocol.Node) (time.Duration, error) {
@@ -107,13 +103,46 @@ func (b *Browser) Connect(ctx context.Context, node protocol.Node) (time.Duratio
 }
 
 func (b *Browser) post(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error) {
-	reply, err := b.pool.Carrier(ctx, node, request)
+	reply, err := b.carry(ctx, node, request)
 	b.edit(node, func(l *link) {
 		if l.replied = time.Now(); err != nil {
 			l.replied = time.Time{}
 		}
 	})
 	return reply, err
+}
+
+// carry sends a request. As in a browser, one that fails on a connection that has lain idle is tried on a new one.
+func (b *Browser) carry(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error) {
+	var idle *conn
+	b.edit(node, func(l *link) {
+		if last := len(l.idle) - 1; last >= 0 {
+			idle, l.idle = l.idle[last], l.idle[:last]
+		}
+	})
+	keep := func(c *conn) {
+		b.edit(node, func(l *link) {
+			if l.idle = append(l.idle, c); b.closed {
+				c.hangUp()
+			}
+		})
+	}
+	if idle != nil {
+		if reply, err := idle.post(ctx, request, keep); err == nil || ctx.Err() != nil {
+			return reply, err
+		}
+	}
+	address, config := Route(node)
+	raw, err := b.tcp(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	secure := tls.Client(raw, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return (&conn{secure, bufio.NewReaderSize(secure, 512), address}).post(ctx, request, keep)
 }
 
 func (b *Browser) edit(node protocol.Node, change func(*link)) link {

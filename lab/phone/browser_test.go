@@ -3,6 +3,7 @@ package phone
 import (
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -26,7 +27,7 @@ func TestABrowserGreetsANodeOnceOnOneHybridConnection(t *testing.T) {
 		fixture.Must(w.Write(wire.Reply{}.Encode()))
 	}))
 	defer server.Close()
-	b, node := NewBrowser(nil), protocol.Node{Web: server.URL}
+	b, node := NewBrowser(new(net.Dialer).DialContext), protocol.Node{Web: server.URL}
 	defer b.Close()
 	fixture.Must(b.Connect(t.Context(), node))
 	fixture.Must(b.Connect(t.Context(), node))
