@@ -116,6 +116,12 @@ func (c *Client) Await(ctx context.Context, a *Appointment) error {
 	return ctx.Err()
 }
 
+// Include adds the receipts and bills that an earlier exchange settled, for a caller that reports once on both.
+func (r *Exchanged) Include(earlier Exchanged) {
+	r.Paid, r.Refused, r.Bills = append(earlier.Paid, r.Paid...), append(earlier.Refused, r.Refused...), addBills(earlier.Bills, r.Bills)
+	r.HandedIn += earlier.HandedIn
+}
+
 // A payerCount is how many of a device's receipts had settled in this rush at some time, and how many had not.
 type payerCount struct {
 	came, waiting int

@@ -58,8 +58,8 @@ func syncCommand() *cobra.Command {
 		}
 		r, err := s.refresh(why, nil)
 		standing := member.Account{Device: s.device}.AfterSync(s.ctx, s.Client, &r)
-		for *wait && err == nil && r.Synced.Rush && r.Appointment != nil {
-			if r, err = s.comeBack(r); err != nil {
+		if *wait && err == nil {
+			if r, err = s.waitOutRush(r); err != nil {
 				return nil, fmt.Errorf("the device synced, but could not come back for its receipts: %w", err)
 			}
 		}
@@ -86,6 +86,14 @@ func syncCommand() *cobra.Command {
 	})
 }
 
+// waitOutRush keeps a sync's appointments for as long as there is a rush.
+func (s *session) waitOutRush(r client.Exchanged) (_ client.Exchanged, err error) {
+	for err == nil && r.Synced.Rush && r.Appointment != nil {
+		r, err = s.comeBack(r)
+	}
+	return r, err
+}
+
 // comeBack keeps a sync's appointment, and returns what the two have learnt between them.
 func (s *session) comeBack(last client.Exchanged) (client.Exchanged, error) {
 	s.watchdog.Stop()
@@ -94,8 +102,7 @@ func (s *session) comeBack(last client.Exchanged) (client.Exchanged, error) {
 	}
 	s.progressed()
 	r, err := s.refresh(client.Returning, last.Appointment)
-	r.Settled.Paid, r.Settled.Refused = append(last.Settled.Paid, r.Settled.Paid...), append(last.Settled.Refused, r.Settled.Refused...)
-	r.Settled.HandedIn += last.Settled.HandedIn
+	r.Include(last)
 	return r, err
 }
 
