@@ -1,11 +1,12 @@
-// Package admission decides what gets into a node, and when. There are four rules:
+// Package admission decides what gets into a node, and when. It has one rule: refills go
+// first, and all else waits where that costs least, until the one measure, Gate.Load, shows room for it.
 //
-//   - New callers are let in as fast as the node finishes commands, so a crowd waits in the
-//     kernel's queue, where it costs nothing. Turning it away would cost a handshake and an upload each.
-//   - All work for callers and peers takes its turn in one queue, refills first.
-//   - Reads never slow the door, since a refill may be next in line there. They get fewer cores as commands pile up,
-//     and a device whose read can wait does so in the Lobby.
-//   - Each account has an allowance, so that no member can fill the node. The stewards share a part of the queue instead.
+//	new callers               in the kernel's queue   as fast as the node finishes commands
+//	look-ups and hand-ins     on their connections    fewer cores as the node fills; not while it is full
+//	large reads, and returns  in the Lobby            not while refills wait, and then as fast as they are answered
+//
+// Turning work away would cost a handshake and an upload each time. So the node refuses only what has
+// waited too long, and what is beyond an account's allowance, which keeps any one member from filling it.
 package admission
 
 import (
@@ -141,16 +142,6 @@ func (g *Gate) lookUp(ctx context.Context, groups []any, work func()) (err error
 	return cmp.Or(gone, err)
 }
 
-// BeginStewardRead counts a steward's query until end is called, or refuses it if the key has too many under way.
-func (g *Gate) BeginStewardRead(key protocol.PublicKey) (end func(), err error) {
-	entry, _ := g.stewardReads.LoadOrStore(key, semaphore.NewWeighted(maxStewardReads))
-	places := entry.(*semaphore.Weighted)
-	if !places.TryAcquire(1) {
-		return nil, tooOften(commandCost)
-	}
-	return func() { places.Release(1) }, nil
-}
-
 // Watch gives the gate a count of the callers that wait to be let in.
 func (g *Gate) Watch(queued func() int) { g.queued.Store(&queued) }
 
@@ -172,25 +163,4 @@ func (g *Gate) AwaitRoom(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// AdmitRead charges a reader for a query of some size, or refuses one who has had its share.
-func (g *Gate) AdmitRead(reader ledger.Holder, size int) error {
-	return g.takeRead(reader, readCost+readByteCost*time.Duration(size))
-}
-
-// MayStillRead refuses a reader whose earlier queries have used up its allowance while this one waited.
-func (g *Gate) MayStillRead(reader ledger.Holder) error { return g.takeRead(reader, 0) }
-
-// ChargeAnswer charges a reader for the time that an answer took, and for its size.
-func (g *Gate) ChargeAnswer(reader ledger.Holder, took time.Duration, size int) {
-	g.readers.Charge(reader, readTimeCost*took+readByteCost*time.Duration(size), time.Now())
-}
-
-// takeRead refuses a reader who has had its share. Stewards wait instead: see BeginStewardRead and LookUp.
-func (g *Gate) takeRead(reader ledger.Holder, cost time.Duration) error {
-	if reader.IsSteward() {
-		return nil
-	}
-	return tooOften(g.readers.Take(reader, cost, time.Now()))
 }

@@ -33,18 +33,21 @@ func TestWhatChangesNothingGetsFewerBytesAndLeavesPlacesForRetries(t *testing.T)
 
 func TestAStewardHasOnlySoManyReadsUnderWay(t *testing.T) {
 	gate, eve, ben := NewGate(), protocol.PublicKey{1}, protocol.PublicKey{2}
+	begin := func(key protocol.PublicKey) (func(), error) {
+		return fixture.Must(gate.AdmitRead(ledger.Holder{}, key, 0)).Begin(t.Context())
+	}
 	var end func()
 	var err error
 	for range maxStewardReads {
-		end, err = gate.BeginStewardRead(eve)
+		end, err = begin(eve)
 		require.NoError(t, err)
 	}
-	_, err = gate.BeginStewardRead(eve)
+	_, err = begin(eve)
 	require.Equal(t, protocol.Busy, protocol.CodeOf(err))
-	_, err = gate.BeginStewardRead(ben)
+	_, err = begin(ben)
 	require.NoError(t, err, "another steward has places of his own")
 	end()
-	_, err = gate.BeginStewardRead(eve)
+	_, err = begin(eve)
 	require.NoError(t, err, "a read that ends gives its place back")
 }
 

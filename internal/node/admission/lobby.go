@@ -9,7 +9,6 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -50,7 +49,7 @@ type Outlook struct {
 
 // A Guest is a caller that has proved one of an account's keys, and wants to wait.
 type Guest struct {
-	Reader ledger.Holder
+	Pass
 	Query  *protocol.Query
 	Wait   client.Wait
 	Caller api.Waiter

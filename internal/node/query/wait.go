@@ -33,7 +33,6 @@ func (s *Service) Wait(ctx context.Context, wait client.Wait, caller api.Waiter)
 		return client.Advice{}, err
 	}
 	var q *protocol.Query
-	size := len(wait.Query)
 	gone := s.Gate.Check(ctx, throttle.Ordinary, func() {
 		if q, err = s.verifyQuery(wait.Query); err == nil {
 			q, err = watchOf(q, wait.Until)
@@ -42,21 +41,18 @@ func (s *Service) Wait(ctx context.Context, wait client.Wait, caller api.Waiter)
 	if gone != nil || err != nil {
 		return client.Advice{}, cmp.Or(gone, err)
 	}
-	reader, err := s.readerOf(q)
+	pass, err := s.admit(q, len(wait.Query))
 	if err != nil {
 		return client.Advice{}, err
-	} else if reader.IsSteward() {
+	} else if pass.Reader.IsSteward() {
 		return client.Advice{}, protocol.Errorf(protocol.NotAllowed, "only a member's key may wait to read")
 	}
-	if err := s.Gate.AdmitRead(reader, size); err != nil {
-		return client.Advice{}, err
-	}
 	wait.Query = nil
-	guest := &admission.Guest{Reader: reader, Query: q, Wait: wait, Caller: caller}
+	guest := &admission.Guest{Pass: pass, Query: q, Wait: wait, Caller: caller}
 	certified := s.Replica.Certified()
 	advice := s.Gate.Lobby.Enter(guest, s.isRipe(ctx, guest, true))
 	if s.Replica.Certified() != certified { // The news of those blocks may have gone round before it sat down.
-		s.Gate.Lobby.Touch(reader.Account)
+		s.Gate.Lobby.Touch(pass.Reader.Account)
 	}
 	return advice, nil
 }
@@ -85,11 +81,9 @@ func (s *Service) isRipe(ctx context.Context, g *admission.Guest, beginning bool
 	}
 	var view *protocol.View
 	if height := s.Replica.Certified(); s.reach(ctx, q, height) == nil {
-		_ = s.Gate.LookUp(ctx, g.Reader, q.Key, []any{g.Reader, "members"}, func() {
-			if began := time.Now(); s.Gate.MayStillRead(g.Reader) == nil {
-				view, _ = s.view(ctx, q, height)
-				s.Gate.ChargeAnswer(g.Reader, time.Since(began), 0)
-			}
+		_ = g.LookUp(ctx, func() int {
+			view, _ = s.view(ctx, q, height)
+			return 0
 		})
 	}
 	if view == nil {
