@@ -95,7 +95,7 @@ func TestADeviceLeavesItsReadsOnlyUntilTheCrowdIsRefilled(t *testing.T) {
 		"the first of a crowd":       {200, 50 * ms, 10500 * ms, 10500 * ms, 11500 * ms},
 		"a crowd, and few receipts":  {1, 6 * time.Second, 10500 * ms, 0, 0},
 		"a node that feigns a crowd": {200, 50 * ms, never, 0, 2 * time.Second},
-		"the same, over a slow link": {200, 20 * time.Second, never, 0, 15 * time.Second},
+		"the same, over a slow link": {200, 20 * time.Second, never, 0, 10 * time.Second},
 		"a slow link, and no crowd":  {200, 6 * time.Second, 0, 0, 0},
 		"a crowd that lasts long":    {200, 20 * time.Second, 5 * time.Minute, 5 * time.Minute, 301 * time.Second},
 	} {

@@ -22,8 +22,8 @@ const (
 	firstTerm, longestTerm = 20 * time.Second, 70 * time.Second
 	// reviewAfter is how soon after a read a device may be woken for its grant, or for only some of its receipts.
 	reviewAfter = 40 * time.Second
-	// leastTerm is how long a device waits for its turn before it wants notices, however quick its refill was.
-	leastTerm = 1500 * time.Millisecond
+	// leastTerm is how long a device waits for its turn before it wants notices, however quick its refill was. That grows to longestTurn.
+	leastTerm, longestTurn = 1500 * time.Millisecond, 10 * time.Second
 	// waitGrace is how long after that a device keeps a call open, at most. It is also the age at which notices prove nothing.
 	waitGrace = 10 * time.Second
 	// A device that has no seat asks again this long after its last payer could have come, or a quarter of that once the rush is over.
@@ -107,9 +107,9 @@ func (c *Client) awaitTurn(ctx context.Context, r Request) error {
 }
 
 // waitForTurn has the device wait for nothing more than that. It believes its node
-// for twice as long as it has waited so far, so a liar can stretch a real wait only in proportion.
+// for up to twice as long as it has waited so far, so a liar can stretch a real wait only in proportion.
 func (w *waiting) waitForTurn() {
-	w.until, w.term = UntilTurn, min(max(2*time.Since(w.began), leastTerm), LongestCall)
+	w.until, w.term = UntilTurn, min(max(2*time.Since(w.began), leastTerm), longestTurn)
 	w.trusted = time.Now().Add(w.term)
 }
 
