@@ -3,12 +3,9 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
-	"net/http"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/wire"
@@ -35,13 +32,9 @@ type Service interface {
 	Health() Health
 }
 
-// bodyPiece is how far memory is allocated ahead of what has arrived.
-const bodyPiece = 4 << 10
-
 // These lead from a request's context to its connection, and to what is to be done once its reply has gone.
 type (
 	placeKey   struct{}
-	streamKey  struct{}
 	repliedKey struct{}
 )
 
@@ -73,43 +66,6 @@ func OnceReplied(ctx context.Context, release func()) {
 	} else {
 		release()
 	}
-}
-
-// serve answers one call. The reply is empty if the call has failed. While a request is arriving, it takes only as
-// much memory as the bytes that have come, whatever length was announced, and the door may close the connection to
-// free that memory.
-func serve(ctx context.Context, service Service, r *http.Request, caller Waiter) []byte {
-	p, body := placeOf(ctx), io.LimitReader(r.Body, wire.MaxRequestBytes+1)
-	p.Excuse()
-	var pieces [][]byte
-	held := 0
-	defer func() { p.Hold(-held) }()
-	for err := error(nil); err != io.EOF; {
-		var piece []byte
-		p.Hold(bodyPiece)
-		held += bodyPiece
-		if piece, err = readPiece(body); err != nil && err != io.EOF {
-			return nil
-		}
-		pieces = append(pieces, piece)
-	}
-	r.Trailer = nil // more fields may have followed the body
-	request, err := wire.DecodeRequest(bytes.Join(pieces, nil))
-	if err != nil {
-		return encode(wire.Reply{}, err)
-	}
-	defer p.Serving()()
-	return answer(ctx, service, request, caller)
-}
-
-// readPiece is io.ReadFull, except that it tells a body that ended from one that was cut off.
-func readPiece(body io.Reader) (piece []byte, err error) {
-	piece = make([]byte, bodyPiece)
-	filled := 0
-	for n := 0; filled < len(piece) && err == nil; filled += n {
-		n, err = body.Read(piece[filled:])
-	}
-	return piece[:filled], err
 }
 
 func answer(ctx context.Context, service Service, request wire.Request, caller Waiter) []byte {

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -60,7 +59,7 @@ func TestARequestIsDroppedWithItsConnectionThoughMoreBytesFollowIt(t *testing.T)
 	defer conn.Close()
 	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s%s", wire.Path, len(body), body, make([]byte, 10_000))
 	place := <-service.places
-	time.Sleep(50 * time.Millisecond) // for net/http to read a byte of the rest, and stop watching
+	time.Sleep(watchAfter + 50*time.Millisecond) // for the node to read a byte of the rest, and stop watching
 	place.Close()
 	select {
 	case <-service.places:
@@ -69,17 +68,79 @@ func TestARequestIsDroppedWithItsConnectionThoughMoreBytesFollowIt(t *testing.T)
 	}
 }
 
+// piped returns both ends of a connection that has no buffer, so the node's writes wait for the caller.
+func piped(service Service, d *door.Door) (*conn, net.Conn) {
+	node, caller := net.Pipe()
+	return NewServer(service, nil, slog.Default()).newConn(d.Admit(node).Requests(nil)), caller
+}
+
+func sendCall(to io.Writer, body []byte) {
+	fmt.Fprintf(to, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", wire.Path, len(body), body)
+}
+
+func TestARequestIsDroppedWhenItsCallerHangsUp(t *testing.T) {
+	service := stalling{places: make(chan *door.Conn)}
+	c, caller := piped(service, door.ForDevices())
+	go c.serve()
+	sendCall(caller, wire.Request{Method: wire.Submit}.Encode())
+	<-service.places
+	caller.Close()
+	<-service.places
+}
+
+// A slow Service takes long enough for its caller to be watched.
+type slow struct{ echo }
+
+func (slow) Submit(ctx context.Context, command []byte) ([]byte, error) {
+	time.Sleep(watchAfter + 100*time.Millisecond)
+	return command, ctx.Err()
+}
+
+func TestAConnectionOutlastsASlowCall(t *testing.T) {
+	listener, server := fixture.Must(net.Listen("tcp", "127.0.0.1:0")), NewServer(slow{}, func() time.Duration { return 0 }, slog.Default())
+	defer server.Close()
+	go server.Serve(listener, fixture.Must(pin.Server(fixture.Key("node"))))
+	conn := fixture.Must(tls.Dial("tcp", listener.Addr().String(), &tls.Config{InsecureSkipVerify: true}))
+	defer conn.Close()
+	for i, replies := 0, bufio.NewReader(conn); i < 2; i++ {
+		sendCall(conn, wire.Request{Method: wire.Submit, Body: []byte("hi")}.Encode())
+		require.Equal(t, "hi", string(fixture.Must(wire.ReadReply(fixture.Must(http.ReadResponse(replies, nil)).Body)).Result))
+	}
+}
+
+func TestNoBytesOfAnOddRequestAreTakenForTheNext(t *testing.T) {
+	const next = "GET / HTTP/1.1\r\nHost: x\r\n\r\n"
+	call, huge := "POST "+wire.Path+" HTTP/1.1\r\n", strings.Repeat(next, wire.MaxRequestBytes/10)
+	for request, want := range map[string]string{
+		call + "Content-Length : 27\r\n\r\n":                                "400 Bad Request",
+		"POST / HTTP/1.1\r\nContent-Length: 27\r\n\r\n":                     "404 Not Found",
+		"POST " + wire.Path + " HTTP/1.0\r\n\r\n":                           "malformed",
+		call + fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(huge), huge): "too_large",
+		call + "Content-Length: 0\r\nContent-Length: 27\r\n\r\n":            "",
+		call + strings.Repeat("A: b\r\n", 2000) + "\r\n":                    "",
+	} {
+		c, caller := piped(echo{}, door.ForDevices())
+		go c.serve()
+		go io.WriteString(caller, request+next)
+		replies := string(fixture.Must(io.ReadAll(caller)))
+		require.Contains(t, replies, want)
+		require.Equal(t, min(len(want), 1), strings.Count(replies, "HTTP/1.1"))
+	}
+}
+
 func FuzzNoRequestCrashesTheServer(f *testing.F) {
 	for method := range wire.Wait + 2 {
 		f.Add(wire.Request{Method: method, Body: []byte("hi")}.Encode())
 	}
-	handler := newHandler(echo{}, nil)
 	f.Fuzz(func(t *testing.T, body []byte) {
-		conn, _ := net.Pipe()
-		ctx := context.WithValue(t.Context(), placeKey{}, door.ForDevices().Admit(conn))
-		reply := httptest.NewRecorder()
-		handler.ServeHTTP(reply, httptest.NewRequestWithContext(ctx, http.MethodPost, wire.Path, bytes.NewReader(body)))
-		if _, err := wire.ReadReply(reply.Body); err != nil {
+		c, caller := piped(echo{}, door.ForDevices())
+		defer caller.Close()
+		go c.serve()
+		go func() {
+			sendCall(caller, body)
+			caller.Write(body) // as the next request
+		}()
+		if _, err := wire.ReadReply(fixture.Must(http.ReadResponse(bufio.NewReader(caller), nil)).Body); err != nil {
 			t.Errorf("the reply cannot be read: %v", err)
 		}
 		_, _ = wire.ReadReply(bytes.NewReader(body)) // nor does any reply crash a device
@@ -136,42 +197,22 @@ func TestRequestsThatProveNoKeyTakeTurns(t *testing.T) {
 	}
 }
 
-// unread is a caller that reads nothing until the node hangs up.
-type unread struct {
-	http.ResponseWriter
-	place   *door.Conn
-	writing chan<- *door.Conn
-}
-
-func (u unread) Write([]byte) (int, error) {
-	u.writing <- u.place
-	<-u.place.Context().Done()
-	return 0, net.ErrClosed
-}
-
 func TestRepliesThatAreNotReadCountAgainstTheDoorsMemory(t *testing.T) {
-	d, handler, writing := door.ForHandshakes(4), newHandler(echo{}, nil), make(chan *door.Conn)
-	conn, _ := net.Pipe()
-	place := d.Admit(conn) // which has no memory to give
-	defer place.Close()
-	ctx := context.WithValue(t.Context(), placeKey{}, place)
-	go handler.ServeHTTP(unread{httptest.NewRecorder(), place, writing}, httptest.NewRequestWithContext(ctx, http.MethodPost, wire.Path, http.NoBody))
-	require.Error(t, (<-writing).Context().Err())
+	c, _ := piped(echo{}, door.ForHandshakes(4)) // which has no memory to give
+	require.Error(t, c.answer(&waiter{conn: c, call: &call{status: http.StatusOK}}))
+	require.Error(t, c.stream.Place.Context().Err())
 }
 
 func TestARequestThatWaitsKeepsNoFields(t *testing.T) {
 	body := wire.Request{Method: wire.Submit}.Encode()
 	request := fixture.Must(http.ReadRequest(bufio.NewReader(strings.NewReader(fmt.Sprintf(
 		"POST %s HTTP/1.1\r\nOrigin: x\r\nTransfer-Encoding: chunked\r\nTrailer: A\r\n\r\n%x\r\n%s\r\n0\r\nB: b\r\n\r\n", wire.Path, len(body), body)))))
-	conn, _ := net.Pipe()
-	// The body adds its trailer to the request that it was parsed with, so that one must not be a copy.
-	*request = *request.WithContext(context.WithValue(t.Context(), placeKey{}, door.ForDevices().Admit(conn)))
-	service, reply := stalling{places: make(chan *door.Conn)}, httptest.NewRecorder()
-	go newHandler(service, nil).ServeHTTP(reply, request)
-	<-service.places
+	c, caller := piped(echo{}, door.ForDevices())
+	call := fixture.Must(c.read(request))
 	require.Nil(t, request.Header)
 	require.Nil(t, request.Trailer)
-	require.Equal(t, "*", reply.Header().Get("Access-Control-Allow-Origin"))
+	go c.send(call, nil)
+	require.Equal(t, "*", fixture.Must(http.ReadResponse(bufio.NewReader(caller), nil)).Header.Get("Access-Control-Allow-Origin"))
 }
 
 // A releasing Service has something to give back once its reply has gone.
@@ -186,17 +227,17 @@ func (s releasing) Read(ctx context.Context, _ []byte) ([]byte, error) {
 }
 
 func TestWhatIsHeldForAReplyIsReleasedOnlyOnceTheCallerHasItOrHasGone(t *testing.T) {
-	conn, _ := net.Pipe()
-	service, place, writing := releasing{released: make(chan struct{})}, door.ForDevices().Admit(conn), make(chan *door.Conn)
-	ctx, body := context.WithValue(t.Context(), placeKey{}, place), bytes.NewReader(wire.Request{Method: wire.Read}.Encode())
-	go newHandler(service, nil).ServeHTTP(unread{httptest.NewRecorder(), place, writing}, httptest.NewRequestWithContext(ctx, http.MethodPost, wire.Path, body))
-	<-writing
+	service := releasing{released: make(chan struct{})}
+	c, caller := piped(service, door.ForDevices())
+	go c.serve()
+	sendCall(caller, wire.Request{Method: wire.Read}.Encode())
+	fixture.Must(caller.Read(make([]byte, 1)))
 	select {
 	case <-service.released:
 		t.Fatal("it was released before the reply had gone")
 	default:
 	}
-	place.Close()
+	c.stream.Place.Close()
 	<-service.released
 }
 

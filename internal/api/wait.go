@@ -1,17 +1,12 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"io"
-	"net"
-	"net/http"
 	"sync"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/platform/door"
 )
 
 // adviceTimeout is how long a caller has to take the few bytes that end its wait.
@@ -39,89 +34,37 @@ func wait(ctx context.Context, service Service, body []byte, caller Waiter) ([]b
 	return wire.EncodeAdvice(advice), nil
 }
 
-// A waiter's connection is taken from net/http while it sits, which frees two goroutines and their buffers: more
-// than half of its memory. It is given back once the reply has been written, so the caller goes on using it.
+// A waiter's connection has no goroutine and no buffer while it sits, which saves more than half of its
+// memory. It is served again once the reply has been written, so the caller goes on using it.
 type waiter struct {
-	stream   *door.Stream
-	fromPage bool
-	back     *returns
-	seated   bool
-	taken    chan struct{} // closed once net/http has let go
+	*call
+	conn    *conn
+	seated  bool
+	settled sync.WaitGroup // done once the goroutine that served the call has let go
 }
 
 func (w *waiter) Sit() bool {
-	w.seated = w.stream != nil && w.stream.Place.Sit()
-	w.taken = make(chan struct{})
+	if w.seated = w.conn.stream.Place.Sit(); w.seated {
+		w.settled.Add(1)
+	} else { // It will be away for a while, and descriptors may be short.
+		w.last = true
+	}
 	return w.seated
 }
 
-// take ends net/http's part in the call. A caller may send nothing more until it has the reply.
-func (w *waiter) take(from http.ResponseWriter) {
-	defer close(w.taken)
-	if _, unread, err := http.NewResponseController(from).Hijack(); err != nil || unread.Reader.Buffered() > 0 {
-		w.stream.Place.Close()
-	}
-}
-
 func (w *waiter) Tell(advice client.Advice) bool {
-	if !w.stream.Place.Rise() {
+	c := w.conn
+	if !c.stream.Place.Rise() {
 		return false
 	}
-	go func() {
-		<-w.taken
-		if w.reply(wire.Reply{Result: wire.EncodeAdvice(advice)}.Encode()) != nil || !w.back.give(w.stream) {
-			w.stream.Place.Close()
+	c.server.start(func() {
+		w.settled.Wait()
+		_ = c.stream.SetWriteDeadline(time.Now().Add(adviceTimeout)) // fails only if the write will
+		if c.send(w.call, wire.Reply{Result: wire.EncodeAdvice(advice)}.Encode()) != nil || w.last {
+			c.stream.Place.Close()
+			return
 		}
-	}()
+		c.serve()
+	})
 	return true
 }
-
-func (w *waiter) reply(body []byte) error {
-	var whole bytes.Buffer // so that it is one record of TLS
-	response := http.Response{
-		StatusCode: http.StatusOK, ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{},
-		ContentLength: int64(len(body)), Body: io.NopCloser(bytes.NewReader(body)),
-	}
-	setHeaders(response.Header, w.fromPage)
-	_ = response.Write(&whole)                                   // memory does not fail
-	_ = w.stream.SetWriteDeadline(time.Now().Add(adviceTimeout)) // fails only if the write will
-	w.stream.AwaitHeaders()
-	_, err := w.stream.Write(whole.Bytes())
-	return err
-}
-
-// returns is the listener from which net/http gets back the connections that have waited.
-type returns struct {
-	streams chan *door.Stream
-	closed  chan struct{}
-	once    sync.Once
-}
-
-func newReturns() *returns {
-	return &returns{streams: make(chan *door.Stream), closed: make(chan struct{})}
-}
-
-func (r *returns) give(stream *door.Stream) bool {
-	select {
-	case r.streams <- stream:
-		return true
-	case <-r.closed:
-		return false
-	}
-}
-
-func (r *returns) Accept() (net.Conn, error) {
-	select {
-	case stream := <-r.streams:
-		return stream, nil
-	case <-r.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (r *returns) Close() error {
-	r.once.Do(func() { close(r.closed) })
-	return nil
-}
-
-func (r *returns) Addr() net.Addr { return new(net.TCPAddr) }
