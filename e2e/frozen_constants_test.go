@@ -26,7 +26,7 @@ var notRules = strings.Fields(`
 	ledger.CheckpointVersion ledger.streamBuffer ledger.maxRowBytes ledger.pageSize ledger.newestPage ledger.pastBlocks ledger.pastRows ledger.pastBalances ledger.pastRenamed
 	ledger.maxScan ledger.maxPageRows ledger.Changes ledger.Bars ledger.Repeats ledger.Retries
 	ledger.ringChunk ledger.shelfPages ledger.shelfSize ledger.undatedSlot ledger.walkStep protocol.dayLength
-	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent protocol.groupMarks
+	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent protocol.groupMarks protocol.familiarAfter protocol.maxFamiliar
 	protocol.MaxPage protocol.MaxAnswerBytes protocol.MaxUpdateSpends protocol.MaxHandIns`)
 
 // tables are the variables that are rules too. Of a row with several columns, only the first is.

@@ -77,7 +77,7 @@ func (q *Query) AnswerMessage(ledger Hash, body []byte) AnswerMessage {
 func (m AnswerMessage) Sign(key ed25519.PrivateKey) Signature { return sign(key, m) }
 
 // SignedBy reports whether sig is key's signature.
-func (m AnswerMessage) SignedBy(key PublicKey, sig Signature) bool { return key.signed(m, sig) }
+func (m AnswerMessage) SignedBy(key PublicKey, sig Signature) bool { return key.signedAsNode(m, sig) }
 
 // VerifyAnswer decodes an answer, and checks that f+1 nodes of the newest committee
 // signed it for this query. If q.Alone is set, the node that was asked is enough.

@@ -61,6 +61,15 @@ func Weight(raw []byte) int {
 	return 1
 }
 
+// Work is about how long VerifyAll takes over some bytes, in the time of an empty sync. Unlike Weight, it is no rule.
+func Work(raw []byte) int {
+	const kindAt, checkedAlone = 5, 8
+	if len(raw) > kindAt && (raw[kindAt] == 1 || raw[kindAt] == packedSyncKind) {
+		return 1 + len(raw)>>10
+	}
+	return checkedAlone + Weight(raw) + len(raw)>>10
+}
+
 // errLaterRules refuses a command that the rules in force do not have. A build that
 // knows the command and one that does not must refuse it alike, or their ledgers would differ.
 var errLaterRules = Errorf(NewerVersion, "the ledger's rules do not have this yet; the stewards must first move it to a newer version")

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"strconv"
@@ -215,19 +214,4 @@ func (e *Entry) walk(c *codec.Codec) {
 		c.SetBuffer(rest)
 		c.Fail(err)
 	}
-}
-
-// Chain returns the head of a log whose head was head before e was added.
-//
-// The head before the first entry is any value that the device likes. It should
-// be secret: then nobody can learn entries by guessing them against a ShortHead.
-func Chain(head Hash, e *Entry) Hash {
-	var buf [128]byte
-	return sha256.Sum256(AppendEntry(append(buf[:0], head[:]...), e, 0))
-}
-
-// ShortHead lets a device recognise its own head in a Standing, which payees
-// see too, without giving the head away.
-func ShortHead(head Hash) ShortHash {
-	return HashOf(purpose("head").tagged(head, func(*codec.Codec) {})).ShortHash()
 }

@@ -20,14 +20,14 @@ type voteMemory [4096]atomic.Pointer[Hash]
 
 func (m *voteMemory) signed(key PublicKey, message []byte, sig Signature) bool {
 	if m == nil {
-		return key.signed(message, sig)
+		return key.signedAsNode(message, sig)
 	}
 	vote := HashOf(slices.Concat(key[:], sig[:], message))
 	place := &m[binary.BigEndian.Uint32(vote[:])%uint32(len(m))]
 	if known := place.Load(); known != nil && *known == vote {
 		return true
 	}
-	good := key.signed(message, sig)
+	good := key.signedAsNode(message, sig)
 	if good {
 		place.Store(&vote)
 	}

@@ -63,7 +63,7 @@ func (o *Outcome) Sign(epochID Hash, key ed25519.PrivateKey) Signature {
 
 // SignedBy reports whether sig is key's signature of the outcome.
 func (o *Outcome) SignedBy(epochID Hash, key PublicKey, sig Signature) bool {
-	return key.signed(o.message(epochID), sig)
+	return key.signedAsNode(o.message(epochID), sig)
 }
 
 // A Vote is one node's signature of an outcome, or of an answer.

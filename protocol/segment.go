@@ -71,7 +71,7 @@ var errMoreEntries = Errorf(Malformed, "the segment holds more entries than it s
 // follow checks every entry under a version of the rules, and returns their moves and the head after the last.
 func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
 	var e Entry
-	head, b := s.Prev, s.Data
+	log, b := newChain(s.Prev), s.Data
 	moves = make([]Move, 0, min(s.Count, len(b)))
 	for range s.Count {
 		if b, err = PeekEntry(b, &e); err != nil {
@@ -81,12 +81,13 @@ func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
 		} else if e.Extension != "" && e.Extension.rules() > rules {
 			return nil, head, errLaterRules
 		}
-		moves, head = append(moves, Move{e.To, e.Refund.Seq != 0, e.Amount}), Chain(head, &e)
+		moves = append(moves, Move{e.To, e.Refund.Seq != 0, e.Amount})
+		log.add(&e)
 	}
 	if len(b) > 0 {
 		return nil, head, errMoreEntries
 	}
-	return moves, head, nil
+	return moves, log.head(), nil
 }
 
 func (s *Segment) walkPlace(c *codec.Codec) {

@@ -3,11 +3,14 @@ package protocol
 import (
 	"crypto/ed25519"
 	"crypto/sha512"
+	"fmt"
+	"math/big"
 	"slices"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"github.com/stretchr/testify/require"
 )
 
 // crookedSync is signed as its key's owner could sign it to split a committee:
@@ -56,5 +59,53 @@ func TestASignatureGetsOneVerdictAloneAndInAnyBatch(t *testing.T) {
 	check(slices.Concat(bad, good))
 	for _, raw := range slices.Concat(good, bad) {
 		check([][]byte{honest, raw})
+	}
+}
+
+func TestAFamiliarKeyGivesTheSameVerdicts(t *testing.T) {
+	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+	for _, secret := range []uint64{0, 7} {
+		for i, inKey := range curve.EIGHT_TORSION {
+			for j, inR := range curve.EIGHT_TORSION {
+				m, _ := DecodeCommand(Hash{}, crookedSync(secret, inKey, inR))
+				key, message, sig := m.Sync.Key, m.Sync.message(Hash{}, Hash{}), m.Sync.Signature
+				for n := 0; j == 0 && n < 2*familiarAfter; n++ {
+					key.signedAsNode(message, sig)
+				}
+				if secret != 0 && i+j == 0 {
+					require.True(t, key.signedPlainly(familiarKeys.all[key].multiples, message, sig), "an honest signature takes the quick way")
+				}
+				otherR, otherS, unreduced := sig, sig, sig
+				otherR[0], otherS[32] = sig[0]^1, sig[32]^1
+				s := unreduced[32:]
+				slices.Reverse(s)
+				slices.Reverse(new(big.Int).Add(new(big.Int).SetBytes(s), order).FillBytes(s))
+				for _, tried := range []Signature{sig, otherR, otherS, unreduced} {
+					require.Equal(t, secret != 0 && tried == sig, key.signedAsNode(message, tried))
+				}
+				require.False(t, key.signedAsNode(message[1:], sig))
+			}
+		}
+	}
+}
+
+func BenchmarkSignature(b *testing.B) {
+	private, message := ed25519.NewKeyFromSeed(make([]byte, 32)), make([]byte, 120)
+	key, sig := PublicKeyOf(private), sign(private, message)
+	for name, check := range map[string]func([]byte, Signature) bool{"a device's": key.signed, "a node's": key.signedAsNode} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				check(message, sig)
+			}
+		})
+	}
+	for _, size := range []int{16, 64, 256} {
+		b.Run(fmt.Sprint("a batch of ", size), func(b *testing.B) {
+			syncs := slices.Repeat([][]byte{SignSync(Hash{}, private, Segment{Device: 1, First: 1}, Hash{}, Request{})}, size)
+			for b.Loop() {
+				Verifier{}.VerifyAll(syncs)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/signature")
+		})
 	}
 }

@@ -33,18 +33,17 @@ func send[T any](ctx context.Context, to chan<- T, item T) {
 	}
 }
 
-// inBatches maps commands to outputs a batch at a time, on as many cores as are worth waking. Signatures are cheaper by
-// the dozen, and little cheaper beyond 256. A command's bytes bound its cost, so no batch goes on beyond one core's share
-// of a full block. Otherwise a liar could give one core all the costly commands.
+// batchWork is about five milliseconds of verifying. Syncs' signatures cost a third less by the hundred than by the dozen.
+const batchWork = 256
+
+// inBatches maps commands to outputs a batch at a time, on as many cores as there are batches.
+// Those are cut by their work, so a liar cannot give one core all the costly commands.
 func inBatches[Out any](commands [][]byte, f func([][]byte) []Out) []Out {
-	const smallest, largest = 16, 256
-	cores := runtime.GOMAXPROCS(0)
-	size := min(max(len(commands)/cores+1, smallest), largest)
 	outputs := make([]Out, len(commands))
 	batches := make(chan [2]int, len(commands))
 	for from, to := 0, 0; from < len(commands); from = to {
-		for bytes, weight := 0, 0; to < len(commands) && weight < size && bytes < protocol.MaxBlockBytes/cores; to++ {
-			bytes, weight = bytes+len(commands[to]), weight+protocol.Weight(commands[to])
+		for work := 0; to < len(commands) && work < batchWork; to++ {
+			work += protocol.Work(commands[to])
 		}
 		batches <- [2]int{from, to}
 	}
@@ -55,7 +54,7 @@ func inBatches[Out any](commands [][]byte, f func([][]byte) []Out) []Out {
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(len(batches), cores) - 1 {
+	for range min(len(batches), runtime.GOMAXPROCS(0)) - 1 {
 		helpers.Go(work)
 	}
 	work()

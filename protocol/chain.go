@@ -1,0 +1,52 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding"
+	"encoding/binary"
+	"hash"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
+
+// Chain returns the head of a log whose head was head before e was added.
+//
+// The head before the first entry is any value that the device likes. It should
+// be secret: then nobody can learn entries by guessing them against a ShortHead.
+func Chain(head Hash, e *Entry) Hash {
+	var buf [128]byte
+	return sha256.Sum256(AppendEntry(append(buf[:0], head[:]...), e, 0))
+}
+
+// ShortHead lets a device recognise its own head in a Standing, which payees
+// see too, without giving the head away.
+func ShortHead(head Hash) ShortHash {
+	return HashOf(purpose("head").tagged(head, func(*codec.Codec) {})).ShortHash()
+}
+
+// A chain is Chain for many entries in a row. Sum256 spends a third of its time on the padding of so short a
+// message. A chain pads in place, and the hash is then the first part of the hasher's saved state.
+type chain struct {
+	hasher  hash.Hash
+	saver   encoding.BinaryAppender
+	message []byte // the head, with room for an entry and the padding
+	state   []byte
+}
+
+func newChain(head Hash) chain {
+	hasher := sha256.New()
+	return chain{hasher, hasher.(encoding.BinaryAppender), append(make([]byte, 0, 2*sha256.BlockSize), head[:]...), make([]byte, 0, 128)}
+}
+
+func (c *chain) head() Hash { return Hash(c.message) }
+
+func (c *chain) add(e *Entry) {
+	b := AppendEntry(c.message, e, 0)
+	size := len(b)
+	b = append(b, make([]byte, 1+(-size-9)&(sha256.BlockSize-1))...)
+	b[size] = 0x80
+	c.hasher.Reset()
+	c.hasher.Write(binary.BigEndian.AppendUint64(b, uint64(8*size)))
+	state, _ := c.saver.AppendBinary(c.state) // it never fails
+	copy(c.message, state[len("sha\x03"):])
+}
