@@ -50,9 +50,11 @@ func NewElasticQueue(width func() int) *Queue { return &Queue{width: width} }
 // Do runs work in its turn, unless ctx has ended by then. groups are the caller's, each a part of the next.
 func (q *Queue) Do(ctx context.Context, priority Priority, groups []any, work func()) error {
 	caller := q.join(priority, groups)
-	select {
-	case <-caller.turn:
-	case <-ctx.Done():
+	if caller != nil {
+		select {
+		case <-caller.turn:
+		case <-ctx.Done():
+		}
 	}
 	defer q.leave(priority, caller, time.Now())
 	if err := ctx.Err(); err != nil {
@@ -62,10 +64,15 @@ func (q *Queue) Do(ctx context.Context, priority Priority, groups []any, work fu
 	return nil
 }
 
+// join returns nil if the caller has its turn at once. It has then kept nobody waiting, so its groups owe nothing.
 func (q *Queue) join(priority Priority, groups []any) *group {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	g := &q.waiting[priority]
+	if q.waiting[Urgent].members.Len()+q.waiting[Ordinary].members.Len() == 0 && q.hasRoom(priority, q.width()) {
+		q.working[priority]++
+		return nil
+	}
 	for i := len(groups) - 1; i >= 0; i-- {
 		if g.named[groups[i]] == nil {
 			g.add(&group{name: groups[i]})
@@ -82,21 +89,25 @@ func (q *Queue) leave(priority Priority, caller *group, began time.Time) {
 	spent := time.Since(began)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if caller.place != nil {
+	if caller != nil && caller.place != nil {
 		caller.remove()
 		return
 	}
-	for g := caller.parent; g.parent != nil; g = g.parent {
+	for g := caller; g != nil && g.parent != nil; g = g.parent {
 		g.debt += spent
 	}
 	q.working[priority]--
 	q.giveTurns()
 }
 
+func (q *Queue) hasRoom(p Priority, width int) bool {
+	return q.working[p] < width && q.working[Urgent]+q.working[Ordinary] <= width
+}
+
 func (q *Queue) giveTurns() {
 	width := q.width()
 	for p := range q.waiting {
-		for all := &q.waiting[p]; all.members.Len() > 0 && q.working[p] < width && q.working[Urgent]+q.working[Ordinary] <= width; q.working[p]++ {
+		for all := &q.waiting[p]; all.members.Len() > 0 && q.hasRoom(Priority(p), width); q.working[p]++ {
 			caller := all.next()
 			caller.remove()
 			close(caller.turn)
