@@ -58,6 +58,8 @@ func (h *history) membersOrders() {
 	till := &phone{h: h, Log: &fixture.Log{Coop: h.coop, Key: fixture.Key("till"), Device: h.order(p.OK, add, m.recovery).Device}}
 	till.sync(p.ReceiveOnly, 10_00)
 	h.order(p.AlreadyEnrolled, add, m.recovery)
+	h.order(p.OK, p.Action{Kind: p.AppointBookkeeper, Account: m.id, Key: fixture.Public("bookkeeper")}, m.recovery)
+	h.order(p.OK, p.Action{Kind: p.DismissBookkeeper, Account: m.id}, m.recovery)
 	h.order(p.OK, p.Action{Kind: p.ReplaceRecovery, Account: m.id, Key: fixture.Public("new sheet")}, m.recovery)
 	h.order(p.OK, p.Action{Kind: p.Pause, Account: m.id}, fixture.Key("new sheet"))
 	h.order(p.UnknownAccount, p.Action{Kind: p.Suspend, Account: m.id + 1})

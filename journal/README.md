@@ -42,6 +42,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Scans that finish](scanning.md) | A long receipt is shown as changing QR codes, and any few of them are enough. Our own code finds them in the picture, since the Go library stalled one sale in sixteen. |
 | [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |
 | [Keys](keys.md) | Encrypt the records from the first, and seal their key to the lock and to the recovery sheet. An invitation can give one order. |
+| [The bookkeeper](bookkeeper.md) | One more key reads an account, and is no device. A statement's dates are those of confirmation, and its cursor is a height and a count. |
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
 | [One history](one-history.md) | The command line and the wallet share the wallet's paged copy of the statement. |
 | [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |

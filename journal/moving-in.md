@@ -28,13 +28,16 @@ The search for namesakes had the nodes walk every account for each 2,000 names, 
 
 ## Figures
 
-Seven nodes and the importer shared three cores, on a machine whose load was about 90. Each is one run.
+Seven nodes and the importer shared three cores, on a machine whose load was 90 to 125. Each is one run.
 
 | | Time |
 |---|---|
 | 10 members | 0.08 s |
 | 300,000: reading the file, and stopping at its namesakes | 3.4 s |
 | 300,000, with invitations, until the last credit is paid | 44 s |
+| another 300,000 that two stewards sign as a file: drafting, signing, carrying out | 13 s, 6 s, 53 s |
+| that import run again, when all of it is done | 53 s |
+| 90,000 more through the inbox: proposing, approving, fetching the keys | 23 s, 29 s, 5 s |
 | finding one of them by old number | 0.2 s |
 | exporting those books, verifying the export, and auditing a node | 4.7 s, 1.7 s, 1.8 s |
 

@@ -48,6 +48,9 @@ const (
 	RegainDevice     ActionKind = "regain_device"  // likewise
 	MoveIn           ActionKind = "move_in"        // OpenAccounts, with balances and old numbers
 	RenameAccount    ActionKind = "rename_account"
+
+	AppointBookkeeper ActionKind = "appoint_bookkeeper" // a key that reads one account, and can do nothing else
+	DismissBookkeeper ActionKind = "dismiss_bookkeeper"
 )
 
 // An ActionSpec describes one kind of action: its fields, who may order it, and its wording.
@@ -201,6 +204,14 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: RenameAccount, Since: 2, fields: []field{accountField, nameField}, Button: "Correct the name",
 	says: func(a *Action) Sentence { return Sentence{"change the name of ", a.Account, " to ", quoted(a.Name)} },
+}, {
+	Kind: AppointBookkeeper, Since: 2, fields: []field{accountField, keyField}, By: ByRecoveryKey,
+	says: func(a *Action) Sentence {
+		return Sentence{"let the key ", a.Key, " read the balance and the history of ", a.Account, ", in place of any earlier bookkeeper's"}
+	},
+}, {
+	Kind: DismissBookkeeper, Since: 2, fields: []field{accountField}, By: ByRecoveryKey | ByPayingDevice, Button: "Withdraw the bookkeeper's key",
+	says: func(a *Action) Sentence { return Sentence{"withdraw the bookkeeper's key to ", a.Account} },
 }}
 
 // Spec returns the kind's row of ActionSpecs, if it has one.

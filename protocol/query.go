@@ -36,7 +36,7 @@ const (
 
 // HasTexts reports whether the answer depends on Query.LongTexts.
 func (k QueryKind) HasTexts() bool {
-	return k == QueryUpdate || k == QueryStatement || k == QuerySpends || k == QueryName
+	return k == QueryUpdate || k == QueryStatement || k == QueryName
 }
 
 // A Filter narrows QueryAccounts to accounts that may need a steward's eye.
@@ -205,12 +205,23 @@ func VerifyQuery(ledger Hash, raw []byte) (*Query, error) {
 	return q, nil
 }
 
-// CursorAt returns the Cursor at which the journal, or a statement that is read newest first, goes on with the lines of a height. Only nodes with rules 2 know it.
+// CursorAt returns the Cursor at which the journal, or a statement in either direction, goes on with the lines of a height. Only nodes with rules 2 know it.
 func CursorAt(height uint64) []byte { return binary.BigEndian.AppendUint64([]byte{0}, height) }
 
+// CursorAtTime is likewise the Cursor of a statement between the lines that were confirmed before a time and the rest.
+func CursorAtTime(t Time) []byte { return binary.BigEndian.AppendUint64([]byte{1}, uint64(t)) }
+
 // HeightOfCursor undoes CursorAt.
-func HeightOfCursor(cursor []byte) (height uint64, ok bool) {
-	if len(cursor) != 9 || cursor[0] != 0 {
+func HeightOfCursor(cursor []byte) (height uint64, ok bool) { return numberIn(cursor, 0) }
+
+// TimeOfCursor undoes CursorAtTime.
+func TimeOfCursor(cursor []byte) (Time, bool) {
+	t, ok := numberIn(cursor, 1)
+	return Time(t), ok
+}
+
+func numberIn(cursor []byte, kind byte) (uint64, bool) {
+	if len(cursor) != 9 || cursor[0] != kind {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(cursor[1:]), true

@@ -67,6 +67,8 @@ var actionCommands = []actionCommand{
 			"sign the same payments, so ask the payees first. \"balance\" shows the amount, and the first\n" +
 			"payment that waits, as DEVICE:NUMBER. The amount is counted from that payment, so the same\n" +
 			"command counts once. Each payee is paid from the account's free credit at its next sync."},
+	{protocol.DismissBookkeeper, "bookkeeper", "dismiss --device DIR", nil,
+		"Withdraw the bookkeeper's key", "It stops reading at once. Any device that can pay may do this, and so may the recovery key."},
 	{protocol.DismissClerk, "clerk", "dismiss --charter FILE --key FILE", nil,
 		"Take back the clerk's right to open accounts", "The accounts that the clerk has opened stay open."},
 	// A reserve frees credit that lost devices tie up: refusals were 8.06% with one and 8.33%
@@ -91,7 +93,7 @@ func addActionCommands(root *cobra.Command) {
 
 func (c actionCommand) command() *cobra.Command {
 	who := accessFor(c.kind)
-	if (c.group == "account" || c.group == "device") && !strings.Contains(c.use, " ACCOUNT") {
+	if (c.group == "account" || c.group == "device" || c.group == "bookkeeper") && !strings.Contains(c.use, " ACCOUNT") {
 		who |= onAccount
 	}
 	cmd := &cobra.Command{Use: c.use, Short: c.short, Long: c.short + ".\n\n" + c.more, Args: cobra.ExactArgs(len(c.arguments))}

@@ -19,10 +19,10 @@ func balanceCommand() *cobra.Command {
 		Long: `Show the account as the committee has it, and for each device the
 credit that is set aside for it, with the reason and the dates.
 
-Payments that no device has synced yet are not in it. The recovery key or a
-steward's can read it too.`,
+Payments that no device has synced yet are not in it. The recovery key, a
+bookkeeper's or a steward's can read it too.`,
 		Args: cobra.NoArgs,
-	}, byMember|byStewards|onAccount, func(s *session, _ []string) (cli.Result, error) {
+	}, byMember|byBookkeeper|byStewards|onAccount, func(s *session, _ []string) (cli.Result, error) {
 		view, err := s.readAccount()
 		if err != nil {
 			return nil, err
@@ -60,6 +60,9 @@ func (b balance) Text(w io.Writer) {
 	if len(b.Devices) > 0 {
 		fmt.Fprintln(w)
 		b.printDevices(w)
+	}
+	if b.Bookkeeper {
+		fmt.Fprintln(w, "\nA bookkeeper's key can read this account.")
 	}
 	for _, remark := range b.remarks() {
 		fmt.Fprintf(w, "\n%s\n", remark)

@@ -25,7 +25,8 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 		cli.Group("account", "Open, find, limit, pause, suspend and close accounts",
 			openCommand(), importCommand(), inviteCommand(), acceptCommand(), listCommand(), checkCommand(), limitsCommand(), replaceRecoveryCommand()),
 		cli.Group("device", "Add, cap and retire devices, choose the main one, and report them lost",
-			addCommand(), newCommand(), joinCommand(), mainCommand(), signalCommand(), moveCommand(), retireCommand()))
+			addCommand(), newCommand(), joinCommand(), mainCommand(), signalCommand(), moveCommand(), retireCommand()),
+		cli.Group("bookkeeper", "Let a bookkeeper read the account, and take that back", appointBookkeeperCommand()))
 	section(root, "For stewards:", overviewCommand(), reportCommand(),
 		cli.Group("levy", "Set and charge the members' dues", setLevyCommand(), chargeDuesCommand()),
 		cli.Group("cooperative", "Pay from the cooperative's account", payOutCommand(), makeGoodCommand()),

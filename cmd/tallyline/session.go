@@ -25,13 +25,14 @@ import (
 type access uint8
 
 const (
-	byDevice    access = 1 << iota // --device
-	byRecovery                     // --charter --recovery
-	byStewards                     // --charter --key
-	byNewcomers                    // --key may be a new steward's, and the command checks the keys itself
-	byClerk                        // --key may be the clerk's
-	onAccount                      // --account, unless the key says which
-	notEnrolled                    // the device need not be on an account yet
+	byDevice     access = 1 << iota // --device
+	byRecovery                      // --charter --recovery
+	byStewards                      // --charter --key
+	byNewcomers                     // --key may be a new steward's, and the command checks the keys itself
+	byClerk                         // --key may be the clerk's
+	onAccount                       // --account, unless the key says which
+	notEnrolled                     // the device need not be on an account yet
+	byBookkeeper                    // --charter --bookkeeper
 
 	byMember = byDevice | byRecovery
 )
@@ -58,6 +59,7 @@ type session struct {
 type accessFlags struct {
 	access
 	device, charter, recovery, account string
+	bookkeeper                         string
 	stewards                           []string
 	draft                              string // see draftable
 	propose                            bool   // see proposable
@@ -140,6 +142,9 @@ func (f *accessFlags) register(cmd *cobra.Command) {
 	if f.access&byRecovery != 0 {
 		set.StringVar(&f.recovery, "recovery", "", "the `FILE` with the account's recovery key")
 	}
+	if f.access&byBookkeeper != 0 {
+		set.StringVar(&f.bookkeeper, "bookkeeper", "", "the `FILE` with the key of the account's bookkeeper")
+	}
 	if f.access&byStewards != 0 {
 		set.StringArrayVar(&f.stewards, "key", nil, "a steward's key `FILE`; repeat it for several")
 	}
@@ -179,6 +184,13 @@ func (s *session) load() (roster *protocol.Roster, err error) {
 		}
 		s.keys, s.account = append(s.keys, key.Private()), key.Account
 	}
+	if f.bookkeeper != "" {
+		bookkeeper, err := keyfile.ReadBookkeeper(f.bookkeeper)
+		if err != nil {
+			return nil, err
+		}
+		s.keys, s.account = append(s.keys, bookkeeper.Key), bookkeeper.Account
+	}
 	if f.account != "" {
 		s.account, err = protocol.ParseAccount(f.account)
 	} else if f.access&onAccount != 0 && s.account == protocol.Reserve {
@@ -199,6 +211,7 @@ func (f *accessFlags) check() error {
 		{byDevice, "--device DIR", f.device != ""},
 		{byRecovery, "--charter FILE --recovery FILE", f.recovery != ""},
 		{byStewards, "--charter FILE --key FILE", len(f.stewards) > 0},
+		{byBookkeeper, "--charter FILE --bookkeeper FILE", f.bookkeeper != ""},
 	} {
 		if f.access&kind.access != 0 {
 			choices = append(choices, kind.flags)

@@ -1,14 +1,17 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/export"
 	"ferrowmere.coop/tallyline/protocol"
@@ -20,10 +23,15 @@ func statementCommand() *cobra.Command {
 		Short: "List the account's confirmed history",
 		Long: `List the account's confirmed history, oldest first.
 
-It is believed only if more nodes sign it than could be lying. The recovery key
-or a steward's can read it too. A till for staff reads only sales and their refunds.`,
+It is believed only if more nodes sign it than could be lying. The recovery key, a
+bookkeeper's or a steward's can read it too. A till for staff reads only sales and their refunds.
+
+--from and --to go by the day on which each line was confirmed, in your time zone, so the
+statement of a day that has ended never changes. With --json it also gives a cursor.
+Give that as --after next time, and you get each line exactly once.`,
 		Example: `  tallyline statement --device phone --newest --limit 20
-  tallyline statement --device phone --csv > history.csv`,
+  tallyline statement --device phone --csv > history.csv
+  tallyline statement --charter charter.json --bookkeeper books.key --from 2027-01-01 --to 2027-03-31`,
 		Args: cobra.NoArgs,
 	}
 	asCSV := cmd.Flags().Bool("csv", false, "write it as CSV")
@@ -32,34 +40,59 @@ or a steward's can read it too. A till for staff reads only sales and their refu
 	// --node shows what one node says, to compare it with others. It is off since one node may lie. Use it
 	// only to examine a suspect node. Its gain was not measured, and no journal entry discusses it.
 	node := cmd.Flags().Int("node", 0, "take the word of node `I` alone, counting from 0")
-	return online(cmd, byMember|byStewards|onAccount, func(s *session, _ []string) (cli.Result, error) {
+	var part client.Extract
+	cmd.Flags().Func("from", "start on this `DATE`, like 2027-01-31", dayFlag(&part.From, 0))
+	cmd.Flags().Func("to", "end with this `DATE`", dayFlag(&part.Until, 1))
+	after := cmd.Flags().String("after", "", "start after this `CURSOR`, which an earlier statement gave")
+	cmd.MarkFlagsMutuallyExclusive("after", "newest")
+	return online(cmd, byMember|byBookkeeper|byStewards|onAccount, func(s *session, _ []string) (_ cli.Result, err error) {
+		if part.Until != 0 && part.Until <= part.From {
+			return nil, cli.Usagef("--to is before --from")
+		} else if part.After, err = client.ParseBookmark(*after); err != nil {
+			return nil, err
+		}
 		reader := s.reader()
 		if cmd.Flags().Changed("node") {
 			reader = reader.From(*node)
 		}
-		query := protocol.Query{Account: s.account, Newest: *newest, Limit: int(min(*limit, protocol.MaxPage))}
-		history := s.firstLines(reader.Statement(s.ctx, query), *limit)
+		part.Account, part.Newest, part.Limit = s.account, *newest, int(min(*limit, math.MaxInt32))
+		history := s.patiently(reader.Extract(s.ctx, &part))
 		switch {
 		case cli.JSON(cmd):
-			return nil, printStatementJSON(cmd.OutOrStdout(), s.account, history)
+			return nil, printStatementJSON(cmd.OutOrStdout(), &part, history)
 		case *asCSV:
-			return nil, export.WriteCSV(cmd.OutOrStdout(), s.account, history)
+			err = export.WriteCSV(cmd.OutOrStdout(), s.account, history)
+		default:
+			err = printStatement(cmd.OutOrStdout(), s.account, history, part.From != 0 || part.Until != 0 || *after != "")
 		}
-		return nil, printStatement(cmd.OutOrStdout(), s.account, history)
+		if err == nil && cmd.Flags().Changed("after") {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Go on with --after %s\n", part.After)
+		}
+		return nil, err
 	})
+}
+
+// dayFlag reads a date, and sets a time to the local midnight some days after that day begins.
+func dayFlag(t *protocol.Time, days int) func(string) error {
+	return func(text string) error {
+		day, err := time.ParseInLocation(time.DateOnly, text, time.Local)
+		if err != nil {
+			return errors.New("write a date like 2027-01-31")
+		}
+		*t = max(1, protocol.TimeOf(day.AddDate(0, 0, days)))
+		return nil
+	}
 }
 
 // lines is a history whose pages arrive as they are needed.
 type lines = iter.Seq2[protocol.Line, error]
 
-// firstLines stops after limit lines, unless that is 0. It runs the timeout only
-// while it waits for the committee, and not while it waits for a pager.
-func (s *session) firstLines(history lines, limit uint) lines {
+// patiently runs the timeout only while it waits for the committee, and not while it waits for a pager.
+func (s *session) patiently(history lines) lines {
 	return func(yield func(protocol.Line, error) bool) {
-		var seen uint
 		for line, err := range history {
 			s.watchdog.Stop()
-			if seen++; !yield(line.Spelt(), err) || seen == limit {
+			if !yield(line.Spelt(), err) {
 				return
 			}
 			s.progressed()
@@ -68,7 +101,7 @@ func (s *session) firstLines(history lines, limit uint) lines {
 }
 
 // printStatementJSON prints nothing until it has it all: a failure is one object too.
-func printStatementJSON(w io.Writer, account protocol.AccountID, history lines) error {
+func printStatementJSON(w io.Writer, part *client.Extract, history lines) error {
 	entries := []protocol.Line{}
 	for line, err := range history {
 		if err != nil {
@@ -76,10 +109,14 @@ func printStatementJSON(w io.Writer, account protocol.AccountID, history lines) 
 		}
 		entries = append(entries, line)
 	}
-	return cli.WriteJSON(w, map[string]any{"account": account, "entries": entries})
+	statement := map[string]any{"account": part.Account, "entries": entries}
+	if !part.Newest {
+		statement["cursor"] = part.After.String()
+	}
+	return cli.WriteJSON(w, statement)
 }
 
-func printStatement(w io.Writer, account protocol.AccountID, history lines) error {
+func printStatement(w io.Writer, account protocol.AccountID, history lines, partial bool) error {
 	const format = "%-16s  %-9s  %10s  %-11s  %-12s  %s"
 	empty := true
 	for line, err := range history {
@@ -98,7 +135,9 @@ func printStatement(w io.Writer, account protocol.AccountID, history lines) erro
 			spendName(protocol.SpendID{Device: line.Device, Seq: line.Seq}), note(line.Ref, line.Refund))
 		fmt.Fprintln(w, strings.TrimRight(text, " "))
 	}
-	if empty {
+	if empty && partial {
+		fmt.Fprintln(w, "That part of the history has no entries.")
+	} else if empty {
 		fmt.Fprintln(w, "Nothing has been confirmed on this account yet.")
 	}
 	return nil

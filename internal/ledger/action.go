@@ -83,6 +83,9 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.RegainDevice:     {aMember, (*Ledger).regainDevice},
 	protocol.MoveIn:           {theLedger, (*Ledger).moveIn},
 	protocol.RenameAccount:    {aMember, always((*Ledger).rename)},
+
+	protocol.AppointBookkeeper: {aMember, always((*Ledger).appointBookkeeper)},
+	protocol.DismissBookkeeper: {aMember, always((*Ledger).dismissBookkeeper)},
 }
 
 // always makes the effect of a change that cannot be refused.
@@ -253,6 +256,7 @@ func (l *Ledger) setMain(a allowedAction) protocol.Result {
 // after another, and left each of them able to draw it.
 func (l *Ledger) replaceRecovery(id protocol.AccountID, key protocol.PublicKey, byStewards bool) {
 	a := l.editAccount(id)
+	a.hasBookkeeper = false // whoever had the old key may have appointed one
 	if a.recovery, a.invitedUntil = key, 0; byStewards || !a.selfReset {
 		a.generation, a.enrolments, a.selfReset = a.generation+1, 0, !byStewards
 		for n, d := range l.devicesOf(id) {

@@ -41,6 +41,7 @@ const (
 	// resumedSetting is the first block after an accepted loss whose time is later than the loss's. See slowStart.
 	resumedSetting
 	nameSetting
+	bookkeeperSetting
 )
 
 // slowStart is how far a new chain's time may creep before it leaps to the clocks'. It creeps until its nodes have
@@ -71,7 +72,7 @@ func (by Signer) farCell() cell {
 }
 
 // A mark says when a cell was last decided. That of a name also says what was done under it, if anything was,
-// and that of honourSetting which order was carried out last.
+// that of honourSetting which order was carried out last, and that of bookkeeperSetting whose key it is.
 type mark struct {
 	cell    cell
 	at      protocol.Point
@@ -135,6 +136,8 @@ func settingsOf(a *protocol.Action, by Signer) (cells []cell) {
 		return []cell{advanceCapSetting.of(account)}
 	case protocol.RenameAccount:
 		return []cell{nameSetting.of(account)}
+	case protocol.AppointBookkeeper, protocol.DismissBookkeeper:
+		return []cell{bookkeeperSetting.of(account)}
 	case protocol.Suspend, protocol.Reinstate:
 		return []cell{standingSetting.of(account)}
 	case protocol.CloseAccount:
@@ -174,7 +177,7 @@ func restsOn(a *protocol.Action, by Signer) []cell {
 	switch account := uint32(a.Account); a.Kind {
 	case protocol.ReportLost: // It undoes nothing.
 		cells = []cell{cell(name)}
-	case protocol.AddDevice: // The stewards may have shut out every device since.
+	case protocol.AddDevice, protocol.AppointBookkeeper: // The stewards may have shut out every key since.
 		cells = append(cells, givenKeySetting.of(account))
 	case protocol.Honour: // It goes past each of these.
 		cells = append(cells, pauseSetting.of(account), standingSetting.of(account), capSetting.of(account, uint32(a.Device)))

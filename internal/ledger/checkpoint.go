@@ -109,7 +109,7 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.opened)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments, &a.invitedAfter)
-	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.clerkInvited)
+	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.hasBookkeeper, &a.clerkInvited)
 }
 
 func (m *metClaim) walk(c *codec.Codec) {

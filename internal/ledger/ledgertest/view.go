@@ -83,8 +83,10 @@ func (h history) statement(q *protocol.Query) (*protocol.Statement, error) {
 		return place
 	}
 	start := 0
-	if height, ok := protocol.HeightOfCursor(q.Cursor); ok && q.Newest {
-		start = sort.Search(len(lines), func(i int) bool { return lines[i].Height <= height })
+	if height, ok := protocol.HeightOfCursor(q.Cursor); ok {
+		start = sort.Search(len(lines), func(i int) bool { return lines[i].Height == height || lines[i].Height < height == q.Newest })
+	} else if t, ok := protocol.TimeOfCursor(q.Cursor); ok {
+		start = sort.Search(len(lines), func(i int) bool { return lines[i].Confirmed < t == q.Newest })
 	} else if cursor, n := binary.Uvarint(q.Cursor); n > 0 {
 		start = min(max(flipped(int(cursor)), 0), len(lines))
 	}

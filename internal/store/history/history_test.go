@@ -16,6 +16,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -205,6 +206,20 @@ func TestTheNewestLinesCanBeAskedForBetweenAnyTwoHeights(t *testing.T) {
 			require.NoError(t, err)
 			want := slices.DeleteFunc(m.statement(q), func(l protocol.Line) bool { return l.Height <= q.Since || l.Height > top })
 			require.True(t, slices.Equal(got, want), "above %d, up to %d", q.Since, top)
+
+			q.Newest, q.Since = false, 0
+			all := m.statement(q)
+			split := slices.IndexFunc(all, func(l protocol.Line) bool { return l.Height >= top })
+			if split < 0 {
+				continue
+			}
+			require.True(t, slices.Equal(fixture.Must(readStatement(q, x)), all[split:]), "from height %d", top)
+			when := all[split].Confirmed
+			split, q.Cursor = slices.IndexFunc(all, func(l protocol.Line) bool { return l.Confirmed == when }), protocol.CursorAtTime(when)
+			require.True(t, slices.Equal(fixture.Must(readStatement(q, x)), all[split:]), "from time %d", when)
+			q.Newest = true
+			slices.Reverse(all[:split])
+			require.True(t, slices.Equal(fixture.Must(readStatement(q, x)), all[:split]), "before time %d", when)
 		}
 	}
 }

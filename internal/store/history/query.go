@@ -41,8 +41,13 @@ func decodeCursor(b []byte) (c cursor, err error) {
 // and its answer is the same on every node.
 func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Statement, error) {
 	top, place := q.Height, q.Cursor
-	if height, ok := protocol.HeightOfCursor(place); ok && q.Newest {
-		top, place = min(top, height), nil
+	height, atHeight := protocol.HeightOfCursor(place)
+	when, atTime := protocol.TimeOfCursor(place)
+	if atHeight || atTime {
+		place = nil
+	}
+	if atHeight && q.Newest {
+		top = min(top, height)
 	}
 	from, err := decodeCursor(place)
 	if err != nil {
@@ -54,10 +59,17 @@ func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Sta
 		if q.Newest && r.now.Height > top+nearBlocks {
 			within.high = r.lastAt(top)
 		}
-		if from.Posting > 0 && q.Newest {
+		switch {
+		case from.Posting > 0 && q.Newest:
 			within.high = min(within.high, from.Posting)
-		} else if from.Posting > 0 {
+		case from.Posting > 0:
 			within.low = from.Posting
+		case atTime && q.Newest:
+			within.high = min(within.high, r.lastBefore(when))
+		case atTime:
+			within.low = r.lastBefore(when) + 1
+		case height > 0 && !q.Newest:
+			within.low = r.lastAt(height-1) + 1
 		}
 		page.Entries = r.page[:0]
 		r.statement(within, func(number, height uint64, lines func() []protocol.Line) bool {

@@ -29,6 +29,7 @@ func main() {
 		"find":          signedIn(c, console.Steward.Find),
 		"member":        signedIn(c, console.Steward.Member),
 		"history":       signedIn(c, console.Steward.History),
+		"statementCSV":  signedIn(c, console.Steward.StatementCSV),
 		"names":         signedIn(c, console.Steward.Names),
 		"reports":       signedIn(c, console.Steward.Reports),
 		"report":        signedIn(c, console.Steward.Report),

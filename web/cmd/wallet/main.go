@@ -84,6 +84,8 @@ func (p *program) methods() map[string]bridge.Method {
 		"setMain":           bridge.Func(w.SetMain),
 		"pause":             bridge.Func(w.Pause),
 		"resume":            bridge.Func(w.Resume),
+		"appointBookkeeper": bridge.Func(w.AppointBookkeeper),
+		"dismissBookkeeper": bridge.Func(w.DismissBookkeeper),
 		"reportLost":        bridge.Func(w.ReportLost),
 		"seen":              bridge.Func(w.Seen),
 		"retire":            bridge.Func(w.Retire),

@@ -59,10 +59,15 @@ type Session struct {
 	Clerk   *protocol.Clerk `json:"clerk,omitempty"` // if it is the clerk who has signed in
 	// Actions is the table of orders, from which a member's page gets its buttons.
 	Actions []protocol.ActionSpec `json:"actions"`
+	// Books is the account whose bookkeeper has signed in, if one has. Steward is then that account's name.
+	Books protocol.AccountID `json:"books,omitzero"`
 }
 
-// SignIn takes a steward's key file.
+// SignIn takes the key file of a steward, the clerk or a bookkeeper.
 func (c *Console) SignIn(ctx context.Context, file File) (Session, error) {
+	if b, err := keyfile.ParseBookkeeper("the file", []byte(file.Text)); err == nil {
+		return c.signInBookkeeper(ctx, b)
+	}
 	key, err := keyfile.Parse("the file", []byte(file.Text), keyfile.Steward)
 	if err != nil {
 		return Session{}, err
@@ -87,11 +92,11 @@ func (s Steward) Session(ctx context.Context, _ None) (Session, error) {
 	roster := s.client.Roster()
 	for _, named := range roster.Committee().Stewards {
 		if named.Key == protocol.PublicKeyOf(s.key) {
-			return Session{roster.Charter.Name, named.Name, roster.Committee().Bylaws, nil, protocol.ActionSpecs}, nil
+			return Session{roster.Charter.Name, named.Name, roster.Committee().Bylaws, nil, protocol.ActionSpecs, 0}, nil
 		}
 	}
 	if err == nil && in.Clerk.Is(protocol.PublicKeyOf(s.key)) {
-		return Session{roster.Charter.Name, in.Clerk.Name, roster.Committee().Bylaws, &in.Clerk, nil}, nil
+		return Session{roster.Charter.Name, in.Clerk.Name, roster.Committee().Bylaws, &in.Clerk, nil, 0}, nil
 	} else if protocol.CodeOf(err) != protocol.NotAllowed { // A key that may read holds an office, though the answer was too old to show which.
 		return Session{}, cmp.Or(err, protocol.Unavailable.Err())
 	}

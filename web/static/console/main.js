@@ -2,6 +2,7 @@
 
 import { start } from "../common/core.js";
 import { watchNodes } from "./health.js";
+import { books } from "./screens/books.js";
 import { bylaws } from "./screens/bylaws.js";
 import { cheating, proof } from "./screens/cheating.js";
 import { cooperative } from "./screens/cooperative.js";
@@ -20,7 +21,7 @@ const clerkRoutes = { import: importMembers, order, orders };
 
 function route() {
   const [name, argument] = location.hash.slice(1).split("/");
-  const [screens, first] = session.clerk ? [clerkRoutes, invite] : [routes, overview];
+  const [screens, first] = session.books ? [{}, books] : session.clerk ? [clerkRoutes, invite] : [routes, overview];
   present(Object.hasOwn(screens, name) ? screens[name] : first, argument);
 }
 

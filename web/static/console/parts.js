@@ -135,13 +135,18 @@ function whatFor({ kind, note, refund }) {
 }
 
 /** An account's history, newest first, with a button for more. */
-export function statement({ account, history }) {
+export function statement({ account, history }, linked = true) {
   if (history.lines.length === 0) return empty(t.member.noHistory);
   const change = ({ from, to, amount }) => (to === account ? amount : 0) - (from === account ? amount : 0);
+  /** @param {{other: string, name: string}} line */
+  function party({ other, name }) {
+    const text = (other !== reserveNumber && name) || accountName(other);
+    return linked ? accountLink(other, text) : text;
+  }
   const columns = [
     [t.member.when, (line) => moment(line.time * 1000)],
     [t.member.what, whatFor],
-    [t.member.with, ({ other, name }) => accountLink(other, (other !== reserveNumber && name) || undefined)],
+    [t.member.with, party],
     [t.amount, (line) => money(change(line)), ".number"],
   ];
   const [place, all] = [h("div.stack"), []];

@@ -64,9 +64,9 @@ function menu(current) {
   const item = ([name, picture]) => h("a", { href: `#${name}`, "aria-current": name === current && "page" }, icon(picture), t.menu[name]);
   return h("aside.menu", {}, h("div", {},
     brand(session.ledger),
-    h("nav", { "aria-label": t.menu.label }, Object.entries(session.clerk ? clerkTabs : tabs).map(item)),
+    h("nav", { "aria-label": t.menu.label }, Object.entries(session.books ? { books: "list" } : session.clerk ? clerkTabs : tabs).map(item)),
     h("footer", {},
-      h("p.small", {}, t.menu.signedIn(session.steward)),
+      h("p.small", {}, t.menu.signedIn(session.books ? t.books.keeperOf(session.steward) : session.steward)),
       h("button", { onclick: () => location.reload() }, icon("lock"), t.menu.signOut), // the key is only in memory
     ),
   ));

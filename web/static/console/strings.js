@@ -35,6 +35,7 @@ const words = {
   review: "Review the order",
 
   menu: {
+    books: "Books",
     label: "Main",
     overview: "Overview",
     members: "Members",
@@ -51,7 +52,7 @@ const words = {
 
   door: {
     title: "Stewards' console",
-    about: "Find and invite members, set limits, sign orders with the other stewards, and watch over the ledger.",
+    about: "Find and invite members, set limits, sign orders with the other stewards, and watch over the ledger. A member's bookkeeper signs in here too.",
     choose: "Choose your key file",
     privacy: "Your key stays in this page. It is not saved, and not sent anywhere.",
   },
@@ -129,6 +130,16 @@ const words = {
     verified: (block, date) => `This is the ledger as the committee signed it, as of block ${block} (${date}).`,
     summary: (count, label, total) => `${plural(count, "account")}. ${label}: ${total} in all.`,
     first: (count) => ` These are the first ${count}, and the CSV file has them all.`,
+  },
+
+  books: {
+    /** @param {string} name */
+    keeperOf: (name) => `the bookkeeper of ${name}`,
+    statement: "Statement",
+    from: "First day",
+    to: "Last day",
+    dates: "Each line counts on the day when it was confirmed. Leave the dates empty for the whole history.",
+    save: "Save the statement as CSV",
   },
 
   limits: {
@@ -356,6 +367,8 @@ const words = {
   refusals: {
     bad_key_file: () => "That is not a steward's key file.",
     not_a_steward: () => "That key is not one of this ledger's stewards'.",
+    key_replaced: () => "That bookkeeper's key has been withdrawn. Ask the member for a new one.",
+    bad_period: () => "The last day is before the first.",
     bad_card: () => "That is not a steward's card.",
     bad_charter: (why) => `That cannot be ordered: ${why}.`,
     bad_committee: (why) => `That cannot be ordered: ${why}.`,

@@ -2,6 +2,7 @@
 
 import { keepOffline } from "./offline.js";
 import { billElsewhere, bills, newBill, sent } from "./screens/bills.js";
+import { bookkeeper } from "./screens/bookkeeper.js";
 import { carry, funds } from "./screens/funds.js";
 import { history } from "./screens/history.js";
 import { home } from "./screens/home.js";
@@ -23,7 +24,7 @@ import { clearWayWhenHeldUp } from "./tabs.js";
 import { explainUpgrade } from "./upgrade.js";
 
 const routes = {
-  addDevice, carry, device, funds, getPaid, history, install, invited: newSheet, language: pickLanguage, lock, pause, pay, payment, payTo,
+  addDevice, bookkeeper, carry, device, funds, getPaid, history, install, invited: newSheet, language: pickLanguage, lock, pause, pay, payment, payTo,
   refund, rejoin, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings, terms,
   bill: openBill, bills, newBill, sent, regular, newRegular,
 };

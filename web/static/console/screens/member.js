@@ -8,6 +8,7 @@ import { explain, moment, money, reserveNumber } from "../format.js";
 import { action, amountForm, draft, empty, limitAndRest, statement, table, tiles } from "../parts.js";
 import { session } from "../shell.js";
 import { t } from "../strings.js";
+import { statementForm } from "./books.js";
 import { payOut } from "./cooperative.js";
 import { reserve } from "./reserve.js";
 
@@ -30,7 +31,7 @@ const body = (m) => [
     [t.free, money(m.free), m.dues_owed > 0 && `${t.duesOwed} ${money(m.dues_owed)}`],
   ),
   h("div.columns", {},
-    h("div.stack", {}, section(words.devices, devices(m)), section(words.history, statement(m))),
+    h("div.stack", {}, section(words.devices, devices(m)), section(words.history, statement(m), statementForm(m.account))),
     h("div.stack", {}, section(words.change, changes(m)), m.closed && m.balance > 0 && payOut(m.account)),
   ),
 ];
@@ -74,7 +75,7 @@ function devices({ account, devices, time }) {
 /** A button or a form for each kind of order that has one in the table of orders, unless it would change nothing. */
 function changes(m) {
   const pointless = {
-    suspend: m.suspended, reinstate: !m.suspended, resume: !m.paused,
+    suspend: m.suspended, reinstate: !m.suspended, resume: !m.paused, dismiss_bookkeeper: !m.bookkeeper,
     close_account: m.closed, set_limit: m.closed, set_advance_cap: m.closed, write_off: !m.closed,
   };
   const present = { set_limit: m.set_limit, set_advance_cap: m.advance_cap, write_off: Math.max(0, m.advanced - m.balance) };

@@ -216,6 +216,21 @@ export default {
     endsHere: "Its standing orders stop too. Set them up again on another device.",
   },
 
+  bookkeeper: {
+    title: "Bookkeeper's key",
+    on: "One is in use",
+    off: "Let someone read, but not pay",
+    what: "With this key, your bookkeeper can see your balance and your whole history. It cannot pay, and it is not one of your five devices. Making it needs signal and your recovery sheet.",
+    inUse: "A bookkeeper's key can read your account now.",
+    make: "Make a key",
+    replace: "Replace it with a new key",
+    withdraw: "Withdraw the key",
+    withdrawn: "The key is withdrawn, and reads nothing more.",
+    made: "The key is ready. Save it now, since this wallet keeps no copy.",
+    where: "Give the file only to your bookkeeper, who signs in with it here:",
+    save: "Save the key file",
+  },
+
   nameCheck: {
     label: "Their name (optional)",
     hint: "With signal, we check that it goes with this number.",

@@ -216,6 +216,21 @@ export default {
     endsHere: "Sus pagos periódicos también terminan. Créalos de nuevo en otro dispositivo.",
   },
 
+  bookkeeper: {
+    title: "Clave del contable",
+    on: "Hay una en uso",
+    off: "Para consultar, sin poder pagar",
+    what: "Con esta clave, tu contable puede ver tu saldo y todo tu historial. No sirve para pagar, y no es uno de tus cinco dispositivos. Para crearla hacen falta señal y tu hoja de recuperación.",
+    inUse: "Ahora hay una clave de contable que puede consultar tu cuenta.",
+    make: "Crear una clave",
+    replace: "Cambiarla por una nueva",
+    withdraw: "Retirar la clave",
+    withdrawn: "La clave está retirada, y ya no puede consultar nada.",
+    made: "La clave está lista. Guárdala ahora, porque aquí no queda ninguna copia.",
+    where: "Dale el archivo solo a tu contable, que entra con él aquí:",
+    save: "Guardar el archivo de la clave",
+  },
+
   nameCheck: {
     label: "Su nombre (opcional)",
     hint: "Con señal, comprobamos que corresponde a este número.",

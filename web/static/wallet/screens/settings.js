@@ -11,6 +11,7 @@ import { explain } from "../problems.js";
 import { go } from "../shell.js";
 import { change, state } from "../state.js";
 import { syncBriefly, syncSoon } from "../sync.js";
+import { bookkeeperRow } from "./bookkeeper.js";
 import { carryRow } from "./funds.js";
 
 export function settings() {
@@ -32,6 +33,7 @@ export function settings() {
         row({ address: "lock", badge: icon("lock"), title: t.lock.title, detail: t.lock.kinds[state.lock.kind] ?? t.lock.off }),
         row({ address: "pause", badge: icon("pause"), title: paused ? t.pause.lift : t.pause.title, detail: paused ? t.pause.on : t.pause.when }),
         !state.receiveOnly && row({ address: "invited", badge: icon("key"), title: t.newSheet.title, detail: t.newSheet.when }),
+        bookkeeperRow(),
         row({ address: "retire", badge: icon("cross"), title: t.retire.title, detail: t.retire.when }),
       ])),
       section(t.settings.about, facts(

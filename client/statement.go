@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// BadCursor refuses a Bookmark that is garbled, is another account's, or may be of history that was lost.
+const BadCursor protocol.Code = "bad_cursor"
+
+// A Bookmark is the place in an account's statement just after some line. It holds at every node and for ever, unless a loss is accepted.
+// The zero Bookmark is the start of any statement.
+type Bookmark struct {
+	account       protocol.AccountID
+	epoch         uint32 // in which it was made
+	height, lines uint64 // It is after so many lines of that height.
+}
+
+// String ends in check digits, since a bookmark that was cut short or mistyped would skip or repeat lines without a word.
+func (b Bookmark) String() string {
+	text := fmt.Sprintf("%d-%d-%d-%d", uint32(b.account), b.epoch, b.height, b.lines)
+	return fmt.Sprintf("%s-%.4s", text, protocol.HashOf([]byte(text)))
+}
+
+// ParseBookmark undoes String. An empty text is the start.
+func ParseBookmark(text string) (b Bookmark, _ error) {
+	_, _ = fmt.Sscanf(text, "%d-%d-%d-%d", (*uint32)(&b.account), &b.epoch, &b.height, &b.lines) // what it cannot read differs below
+	if text != "" && text != b.String() {
+		return b, protocol.Errorf(BadCursor, "%.60q is not a cursor; give the one that the last statement ended with", text)
+	}
+	return b, nil
+}
+
+// An Extract is a part of an account's statement. It goes by when lines were confirmed, which no payer
+// can choose, so the extract of a period that has ended never changes.
+type Extract struct {
+	Account     protocol.AccountID
+	From, Until protocol.Time // Until is not included, and 0 means no end
+	Limit       int           // 0 means all
+	Newest      bool          // first
+	// After is where to start, and moves on with each line that is yielded. It is not for Newest.
+	After Bookmark
+}
+
+// Extract yields the lines of an extract, fetching pages as they are needed.
+func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line, error] {
+	return func(yield func(protocol.Line, error) bool) {
+		height, err := r.recent(ctx)
+		roster, start, count := r.client.Roster(), x.After, 0
+		if err == nil {
+			err = start.check(x.Account, roster)
+		}
+		if err != nil {
+			yield(protocol.Line{}, err)
+			return
+		}
+		q := protocol.Query{Account: x.Account, Height: height, Newest: x.Newest, Limit: min(x.Limit, protocol.MaxPage)}
+		if cursor := x.cursor(); roster.Committee().Rules >= 2 {
+			q.Cursor = cursor
+		} else if cursor != nil { // Older nodes cannot seek, so all the lines before it must be passed over.
+			q.Limit = 0
+		}
+		if q.Limit > 0 {
+			q.Limit = int(min(uint64(q.Limit)+start.lines, protocol.MaxPage))
+		}
+		at := Bookmark{account: x.Account, epoch: roster.Epoch()}
+		for line, err := range r.Statement(ctx, q) {
+			if err != nil {
+				yield(line, err)
+				return
+			}
+			if at.lines++; line.Height != at.height {
+				at.height, at.lines = line.Height, 1
+			}
+			early := line.Confirmed < x.From || at.height < start.height || at.height == start.height && at.lines <= start.lines
+			late := x.Until != 0 && line.Confirmed >= x.Until
+			if early && x.Newest || late && !x.Newest {
+				return
+			} else if early || late {
+				continue
+			}
+			if x.After, count = at, count+1; !yield(line, nil) || count == x.Limit {
+				return
+			}
+		}
+	}
+}
+
+func (x *Extract) cursor() []byte {
+	switch {
+	case x.Newest && x.Until > 0:
+		return protocol.CursorAtTime(x.Until)
+	case !x.Newest && x.After.height > 0:
+		return protocol.CursorAt(x.After.height)
+	case !x.Newest && x.From > 0:
+		return protocol.CursorAtTime(x.From)
+	}
+	return nil
+}
+
+func (b Bookmark) check(account protocol.AccountID, roster *protocol.Roster) error {
+	switch {
+	case b == Bookmark{}:
+	case b.account != account:
+		return protocol.Errorf(BadCursor, "that cursor is of the statement of account %s", b.account)
+	case roster.LossAcceptedSince(b.epoch):
+		return protocol.Errorf(BadCursor, "the stewards have accepted a loss since that cursor was given, so lines before it may be gone; read the statement again without it")
+	}
+	return nil
+}

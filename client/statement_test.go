@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestExtractsOfAdjoiningPeriodsHaveEachLineOnce(t *testing.T) {
+	n := newNetwork(t)
+	account, _ := n.Open(100)
+	for amount := range protocol.Amount(4) {
+		n.Order(protocol.Action{Kind: protocol.ChargeDues, Amount: amount + 1})
+		n.Pass(24 * time.Hour)
+	}
+	read := func(x *Extract) (amounts []protocol.Amount, times []protocol.Time, _ error) {
+		x.Account = account
+		for line, err := range n.client().Reader(n.Stewards[0]).Extract(n.soon(), x) {
+			if err != nil {
+				return nil, nil, err
+			}
+			amounts, times = append(amounts, line.Amount), append(times, line.Confirmed)
+		}
+		return amounts, times, nil
+	}
+	var all Extract
+	_, at, _ := read(&all)
+	for x, want := range map[Extract][]protocol.Amount{
+		{Until: at[1]}: {1}, {From: at[1], Until: at[3]}: {2, 3}, {From: at[3]}: {4},
+		{From: at[1], Until: at[3], Newest: true}: {3, 2}, {From: at[1] + 1, Until: at[3] + 1, Newest: true}: {4, 3},
+	} {
+		got, _, err := read(&x)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+	}
+
+	next := n.Roster().Committee().Next()
+	next.Nodes = fixture.Committee(1, 7).Nodes
+	n.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4}})
+	n.Pass(time.Second)
+	_, _, err := read(&all)
+	require.Equal(t, BadCursor, protocol.CodeOf(err), "lines before the cursor may be lost")
+}

@@ -1,0 +1,40 @@
+// All that a member's bookkeeper sees: one account's balance and history, and its statement for any dates.
+
+import { call } from "../../common/core.js";
+import { download, h } from "../../common/dom.js";
+import { field, form, section } from "../../common/widgets.js";
+import { explain, money } from "../format.js";
+import { statement, tiles } from "../parts.js";
+import { session } from "../shell.js";
+import { t } from "../strings.js";
+
+/**
+ * The local midnight some days after a date begins, or 0 for no date.
+ * @param {string} date like 2027-01-31
+ * @param {number} days
+ */
+function midnight(date, days) {
+  const day = new Date(`${date}T00:00`);
+  return date ? Math.max(1, day.setDate(day.getDate() + days)) : 0;
+}
+
+/** @param {string} account */
+export function statementForm(account) {
+  /** @param {{from: string, to: string}} dates */
+  async function submit({ from, to }) {
+    if (from && to && to < from) throw { code: "bad_period" };
+    const text = await call("statementCSV", { account, from: midnight(from, 0), until: midnight(to, 1) });
+    download(`${["statement", account, from, to].filter(Boolean).join("-")}.csv`, "text/csv", text);
+  }
+  const fields = [field("from", t.books.from, { type: "date" }), field("to", t.books.to, { type: "date", hint: t.books.dates })];
+  return h("div.card", {}, form({ fields, label: t.books.save, style: "", explain, submit }));
+}
+
+export const books = () => ({
+  title: `${t.account} ${session.books}`, tab: "books",
+  body: call("member", { account: session.books }).then((m) => [
+    h("h2.member-name", {}, m.name),
+    tiles([t.balance, money(m.balance), m.advanced > 0 && `${t.advanced} ${money(m.advanced)}`], [t.limit, money(m.set_limit)], [t.duesOwed, money(m.dues_owed ?? 0)]),
+    h("div.columns", {}, section(t.member.history, statement(m, false)), section(t.books.statement, statementForm(m.account))),
+  ]),
+});
