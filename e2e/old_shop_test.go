@@ -27,7 +27,8 @@ import (
 )
 
 var (
-	shopSales  = flag.Int("shop-sales", 10, "the old shop's sales a day; it is timed on a quarter of that many, or on 40")
+	shopSales  = flag.Int("shop-sales", 10, "the old shop's sales a day")
+	shopTimed  = flag.Int("shop-timed", 40, "how many sales to time with one caller; 16 callers make four times as many")
 	shopReport = flag.String("shop-report", "", "write the old shop's figures to this `file`")
 )
 
@@ -36,7 +37,7 @@ func TestLong_ANewShopAndAYearOldOneHearOfEverySale(t *testing.T) {
 	w := ownWorld(t, local.Spec{})
 	roster, transport := fixture.Must(cli.ReadCharter(w.CharterFile())), dial.New(dial.Options{})
 	defer transport.Close()
-	m := &market{world: w, nodes: client.New(roster, transport, client.Options{}), count: max(40, *shopSales/4)}
+	m := &market{world: w, nodes: client.New(roster, transport, client.Options{}), count: *shopTimed}
 	m.openCustomers(m.count / 4)
 	report := map[string]map[string]float64{}
 	for _, age := range []string{"new", "old"} {

@@ -129,7 +129,6 @@ func (t *Table) lastSaid(ref string) *Issued {
 // Issue makes a bill of one of the device's requests, under a name unless that is empty. It does nothing if there is such a bill.
 func (t *Table) Issue(id, ref string, asked protocol.Amount) *Issued {
 	if t.Issued(cmp.Or(id, ref)) == nil {
-		t.Version++
 		t.Ask(t.Account, ref, asked, "")
 		b := &Issued{ID: cmp.Or(id, ref), State: IsOpen, Asked: asked, Due: asked, Note: t.bill(t.Account, ref).note, Made: max(0, t.Now), Ref: ref}
 		t.fileIssued(b)
