@@ -43,3 +43,21 @@ func (c *Client) Lines(ctx context.Context, d *device.Device, span sales.Gap) (_
 	}
 	return sales.Page{Stamp: stamp, Lines: view.Statement.Entries, Names: view.Names}, view.Statement.Next, nil
 }
+
+// ReadNews fetches the statement's newest lines, and asks about no receipt, so it is as quick however many are waiting.
+// It fails for a device that has stopped, or has yet to sync since an accepted loss.
+func (c *Client) ReadNews(ctx context.Context, d *device.Device) error {
+	status, err := d.Status()
+	if err != nil {
+		return err
+	} else if status.Stopped != protocol.OK {
+		return device.Stop(status.Stopped)
+	} else if lossSince(c.Roster(), d.Certificate()) || lossSince(d.Roster(), d.Certificate()) {
+		return protocol.RolledBack.Err()
+	}
+	x := c.exchange(ctx, d)
+	x.plan = Plan{Why: ForNews, Lines: protocol.MaxPage, Till: true, ReceiptsOnly: true}
+	x.begin(status, true)
+	_, err = x.update(nil, nil, true)
+	return err
+}

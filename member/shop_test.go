@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -115,6 +116,19 @@ func TestBillsAndEventsAreSalvagedFromADamagedTable(t *testing.T) {
 	w.play(step{"till", "syncs"})
 	require.Equal(t, "bill.confirmed bill.confirmed", w.play(step{"till", "tells"}))
 	require.Len(t, fixture.Must(till.Outbox(sales.Place{}, 10)), 2)
+}
+
+func TestAShopHearsOfAPaymentWithoutHandingInItsReceiptsOrSpendingItsBudget(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	for _, line := range []string{"till takes r", "open ben 100.00 other", "till bills 2.00 named b as q2", "other pays q2", "other syncs"} {
+		w.play(strings.Fields(line))
+	}
+	height := w.live.Height()
+	ctx, heard := context.WithCancel(t.Context())
+	till.Hear(ctx, w.client(), heard)
+	require.Equal(t, height, w.live.Height())
+	require.Equal(t, "confirmed 2.00", w.play(step{"till", "finds", "b"}))
 }
 
 func TestALinkIsReadWholeOrNotAtAll(t *testing.T) {

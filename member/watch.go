@@ -20,8 +20,8 @@ const (
 	longestRetry, longestRest = 15 * time.Second, time.Minute
 )
 
-// KeepUp syncs until ctx ends: whenever the account is paid, whenever wake says that the device has paid or taken
-// a receipt, and now and then for a refill. It calls synced after each try. The device can be used all the while.
+// KeepUp syncs until ctx ends: whenever wake says that the device has paid or taken a receipt, and now and then
+// for a refill and its standing orders. It calls synced after each try. The device can be used all the while.
 func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struct{}, synced func(error)) {
 	var refilled, routine time.Time
 	refillDue := func() time.Time {
@@ -34,68 +34,69 @@ func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struc
 		plan := client.PlanSync(a.Device, client.ForNews)
 		plan.Till, plan.ReceiptsOnly = true, time.Now().Before(refillDue())
 		next := time.Now().Add(readGap)
-		r, err := a.catchUp(ctx, c, plan)
-		if ctx.Err() != nil {
+		step, cancel := client.Patiently(ctx, stepPatience)
+		r, err := c.Exchange(step, a.Device, plan)
+		a.AfterSync(step, c, &r)
+		if cancel(); ctx.Err() != nil {
 			return
 		} else if synced(err); r.Refilled {
 			refilled, routine = time.Now(), time.Now().Add(about(refillEvery))
 		}
 		if err != nil {
 			pause, routine = min(2*pause, longestRetry), time.Time{} // only a refill finds out that the ledger has been rolled back
-			sleep(ctx, about(pause))
+			sleep(ctx, nil, about(pause))
 			continue
 		}
-		pause = readGap
-		sleep(ctx, time.Until(next))
+		sleep(ctx, nil, time.Until(next))
 		rest := min(time.Until(refillDue()), longestRest)
-		if r.Waiting > 0 {
+		if pause = readGap; r.Waiting > 0 {
 			rest = min(rest, about(askAgainAfter))
 		}
-		a.rest(ctx, c, wake, rest)
+		sleep(ctx, wake, rest)
 	}
 }
 
-// catchUp fetches only one page of what the statement lacks, so that a long history does not hold up the news.
-func (a Account) catchUp(ctx context.Context, c *client.Client, plan client.Plan) (client.Exchanged, error) {
+// Hear reads the statement as soon as it has a new line, and then calls heard, until ctx ends. It runs beside
+// KeepUp, so that handing in many receipts holds up no news, and it leaves KeepUp to say why the network fails.
+func (a Account) Hear(ctx context.Context, c *client.Client, heard func()) {
+	for pause := readGap; ctx.Err() == nil; {
+		next := time.Now().Add(readGap)
+		if err := a.hearOnce(ctx, c); err != nil {
+			pause = min(2*pause, longestRetry)
+			next = next.Add(about(pause)) // which has passed, if it waited in vain
+		} else {
+			pause = readGap
+			heard()
+		}
+		sleep(ctx, nil, time.Until(next))
+	}
+}
+
+// hearOnce fetches only one page of what the statement lacks, so that a long history holds up no news either.
+func (a Account) hearOnce(ctx context.Context, c *client.Client) error {
+	known, err := a.Device.Statement()
+	if err == nil && !known.Lacks() && known.Behind == 0 {
+		wait, cancel := context.WithTimeout(ctx, longestRest)
+		defer cancel()
+		err = c.AwaitNews(wait, a.Device, known.Top)
+	}
 	ctx, cancel := client.Patiently(ctx, stepPatience)
 	defer cancel()
-	r, err := c.Exchange(ctx, a.Device, plan)
-	if a.AfterSync(ctx, c, &r); err == nil {
+	if err == nil {
+		err = c.ReadNews(ctx, a.Device)
+	}
+	if err == nil {
 		_, err = c.Fill(ctx, a.Device)
 	}
-	return r, err
-}
-
-// rest returns when there is something to sync for, or the time is up.
-func (a Account) rest(ctx context.Context, c *client.Client, wake <-chan struct{}, most time.Duration) {
-	known, err := a.Device.Statement()
-	select {
-	case <-wake:
-		return
-	default:
-		if most <= 0 || err == nil && known.Lacks() {
-			return
-		}
-	}
-	ctx, done := context.WithTimeout(ctx, most)
-	defer done()
-	go func() {
-		select {
-		case <-wake:
-			done()
-		case <-ctx.Done():
-		}
-	}()
-	if c.AwaitNews(ctx, a.Device, known.Top) != nil { // the next sync says why
-		sleep(ctx, refillGap)
-	}
+	return err
 }
 
 // about spreads a wait, so that many devices do not come back together.
 func about(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 
-func sleep(ctx context.Context, d time.Duration) {
+func sleep(ctx context.Context, wake <-chan struct{}, d time.Duration) {
 	select {
+	case <-wake:
 	case <-ctx.Done():
 	case <-time.After(d):
 	}

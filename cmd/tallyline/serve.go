@@ -22,6 +22,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/shop"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
@@ -66,7 +67,7 @@ the account. GET /v1/openapi.json describes every call.`,
 			return nil, cmp.Or(err, cli.Errorf(protocol.Busy, "another `tallyline serve` is running on this device; stop that one first"))
 		}
 		defer lock.Unlock()
-		return nil, o.serve(cmd, d)
+		return nil, o.serve(cmd)
 	})
 }
 
@@ -80,7 +81,16 @@ func (s serving) Text(w io.Writer) {
 	fmt.Fprintf(w, "ready: serving account %s at %s\n", s.Account, s.URL)
 }
 
-func (o serveOptions) serve(cmd *cobra.Command, d *device.Device) error {
+func (o serveOptions) serve(cmd *cobra.Command) error {
+	settings, err := configOf(folderOf(cmd))
+	if err != nil {
+		return err
+	}
+	settings.Roster = settings.Roster.Remembering() // so that receipts are verified side by side
+	d, err := device.Open(folder.Open(folderOf(cmd)), settings)
+	if err != nil {
+		return err
+	}
 	config, err := o.readSecrets()
 	if err != nil {
 		return err

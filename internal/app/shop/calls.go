@@ -90,6 +90,7 @@ func (s *Service) receive(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, _, _ = s.Client.Roster().VerifyReceipt(receipt) // Good votes are remembered, so the device finds them checked, on any core.
 	var v member.Verdict
 	shown := s.show(receipt.Payment.ID())
 	c.afterwards = func(sent bool) {

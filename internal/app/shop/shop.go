@@ -51,6 +51,7 @@ func New(config Config) (*Service, error) {
 func (s *Service) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { s.own.KeepUp(ctx, s.Client, s.wake, s.synced) })
+	jobs.Go(func() { s.own.Hear(ctx, s.Client, s.news.ring) })
 	if s.Webhook != nil {
 		jobs.Go(func() { s.deliver(ctx) })
 	}

@@ -11,6 +11,7 @@ import { explain } from "../problems.js";
 import { go, present } from "../shell.js";
 import { change, state } from "../state.js";
 import { syncSoon } from "../sync.js";
+import { expectedName, withNameCheck } from "./namecheck.js";
 import { payee } from "./pay.js";
 
 /** @typedef {{id: string, to: string, name?: string, amount: number, ref?: string, every: string, next?: string, last?: string, due: number, why?: string}} Order */
@@ -56,10 +57,10 @@ function orderRow(order) {
   return row({ address: `regular/${id}`, badge: icon("sync"), title: nameOf(to, name), detail, end });
 }
 
-/** @param {Omit<Order, "id" | "due">} order */
-const summary = ({ to, name, amount, ref, every, next, last }) => [
+/** @type {(order: Omit<Order, "id" | "due">, expected?: string) => unknown[]} */
+const summary = ({ to, name, amount, ref, every, next, last }, expected) => [
   h("div.verdict", {}, h("h2", {}, t.regular.every[every]), h("p.figure", {}, money(amount))),
-  payee({ account: to, name }),
+  withNameCheck(payee({ account: to, name }), to, expected),
   facts(ref && [t.reference, h("bdi", {}, ref)], [t.regular.next, next ? dayOf(next) : t.regular.finished], last && [t.regular.ends, dayOf(last)]),
 ];
 
@@ -88,6 +89,7 @@ function ask(entered) {
   const periods = ["week", "fortnight", "month", "quarter", "year"].map((value) => ({ name: "every", value, checked: value === entered.every, label: t.regular.every[value] }));
   const fields = [
     field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric", value: entered.account }),
+    expectedName(entered.expected),
     amountField(t.amount, { required: true, value: entered.amount }),
     noteField({}, { value: entered.note }),
     choices(t.regular.howOften, "radio", periods),
@@ -109,7 +111,7 @@ function confirm({ ordering, typed }) {
     title: t.regular.make,
     stepBack: () => present(ask, typed),
     body: [
-      summary({ to: draft.account, name: draft.name, amount: draft.amount, ref: draft.note, every, next: first, last }),
+      summary({ to: draft.account, name: draft.name, amount: draft.amount, ref: draft.note, every, next: first, last }, typed.expected),
       state.standing.some((order) => order.to === draft.account && order.next) && notice("warn", t.regular.another),
       notice("info", t.regular.onlyHere),
       form({ label: first === today() ? t.regular.startNow : t.regular.start, submit }),
