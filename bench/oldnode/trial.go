@@ -62,6 +62,7 @@ func try(blocks uint64, roundTrip time.Duration, draw basket, strike func(*trial
 	time.Sleep(lapLasts / 2)
 	t.Usual, t.CommandsMbit = t.load.lap()
 
+	log.Printf("usually %+v, with %.1f Mbit/s of commands", t.Usual, t.CommandsMbit)
 	strike(t)
 	t.load.lap()
 	started := t.start()
@@ -80,8 +81,7 @@ func empty(blocks uint64) result {
 }
 
 func restartFarAway() result {
-	const entryBytes = protocol.MaxRefBytes + 6
-	notes := int(*mbit * 1e6 / 8 / 2 / syncsPerSecond / entryBytes)
+	notes := 500
 	bulky := func() (entries []protocol.Entry) {
 		for range notes {
 			e := payment()
@@ -90,6 +90,8 @@ func restartFarAway() result {
 		}
 		return entries
 	}
+	sample := (&traders{logs: make([]deviceLog, 1)}).sync(0, protocol.TimeOf(time.Now()), bulky, true)
+	notes = int(float64(notes) * *mbit * 1e6 / 8 / 2 / syncsPerSecond / float64(len(sample)))
 	return try(0, 300*time.Millisecond, bulky, func(t *trial) {
 		t.node.Kill()
 		time.Sleep(10 * time.Second) // as systemd waits

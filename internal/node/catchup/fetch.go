@@ -38,8 +38,19 @@ func (s *Span) All(yield func(*protocol.Block, error) bool) {
 	}
 }
 
+// isFull reports whether a span is so long that more are likely to be waiting.
+func (s *Span) isFull() bool {
+	bytes := 0
+	for _, block := range s.Blocks {
+		for _, command := range block.Commands {
+			bytes += len(command)
+		}
+	}
+	return bytes >= spanBytes/2
+}
+
 // Fetch calls deliver with the certified blocks that follow a point, up to the height of the news. It then asks for
-// more until a reply brings little that is new, but only a few times, since a liar may serve them slowly.
+// more until a reply brings little that is new, but takes only a few that are not full, since a liar may serve them slowly.
 func (p *Peers) Fetch(ctx context.Context, news News, from Point, deliver func(*Span)) error {
 	for spare := 4; spare > 0 && ctx.Err() == nil; {
 		span, err := p.fetchSpan(ctx, news, from)
@@ -56,7 +67,9 @@ func (p *Peers) Fetch(ctx context.Context, news News, from Point, deliver func(*
 		from = pointOf(news.Roster.Ledger, span.Certificate)
 		if from.Height >= news.Height() {
 			p.givenUp.Store(0)
-			if spare--; len(span.Blocks) <= NewsEvery/4 {
+			if span.isFull() {
+				continue
+			} else if spare--; len(span.Blocks) <= NewsEvery/4 {
 				break
 			}
 		}

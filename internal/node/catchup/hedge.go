@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,8 +16,10 @@ import (
 )
 
 const (
-	// hedgeAfter is how long a peer has before the next is asked as well.
-	hedgeAfter = 500 * time.Millisecond
+	// hedgeAfter is how long a peer has before the next is asked as well, beyond the round trips of a call on a new link.
+	hedgeAfter, callTrips = 500 * time.Millisecond, 3
+	// warmingTrips is about how many round trips it takes a peer's uplink to come up to speed.
+	warmingTrips = 16
 	// A peer whose reply is arriving at leastRate, in bytes a second, gets more time. A second reply would only share the
 	// line.
 	leastRate = 2 << 20
@@ -81,14 +82,15 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 	if r.sources == nil {
 		r.sources = p.sources()
 	}
-	unasked := p.speed.fastestFirst(r.sources)
+	trip := p.honestTrip(committee)
+	unasked := p.speed.fastestFirst(r.sources, trip)
 	attempts, arrived := make(chan attempt[T], len(unasked)), new(atomic.Int64)
 	race := race[T]{committee: committee, best: attempt[T]{err: ErrNoneHas}}
 	for len(race.waiting)+len(unasked) > 0 {
 		wait, last := fetchTimeout, len(unasked) == 0
 		if !last {
 			go func(id peer.ID) { attempts <- r.try(ctx, p, id, arrived) }(unasked[0])
-			unasked, race.waiting, wait = unasked[1:], append(race.waiting, unasked[0]), hedgeAfter
+			unasked, race.waiting, wait = unasked[1:], append(race.waiting, unasked[0]), hedgeAfter+callTrips*trip
 		} else if race.mayGiveUp() {
 			wait = min(patience<<min(p.givenUp.Load(), 7), fetchTimeout)
 		}
@@ -107,6 +109,16 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 		}
 	}
 	return race.best.value, race.best.err
+}
+
+// honestTrip is a round trip that is no longer than some honest node's.
+func (p *Peers) honestTrip(committee *protocol.Committee) time.Duration {
+	var trips []time.Duration
+	for _, node := range committee.Nodes {
+		trips = append(trips, p.mesh.RoundTrip(peer.ID(node.Key)))
+	}
+	slices.Sort(trips)
+	return trips[len(trips)-1-committee.F()]
 }
 
 // await waits for an attempt to end. Bytes that arrive meanwhile extend the wait, by a second for each goodRate,
@@ -188,15 +200,15 @@ func (s *speeds) set(id peer.ID, speed float64) {
 	s.last[id] = speed
 }
 
-// fastestFirst sorts peers. Those never asked come first, so each gets a try.
-func (s *speeds) fastestFirst(peers []peer.ID) []peer.ID {
+// fastestFirst sorts peers. One that was never asked counts as fast as a first reply can be, so all get a try unless they are far away.
+func (s *speeds) fastestFirst(peers []peer.ID, trip time.Duration) []peer.ID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	speed := func(id peer.ID) float64 {
 		if last, ok := s.last[id]; ok {
 			return last
 		}
-		return math.Inf(1)
+		return spanBytes / (warmingTrips * trip).Seconds()
 	}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	slices.SortStableFunc(peers, func(a, b peer.ID) int { return cmp.Compare(speed(b), speed(a)) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,8 +18,12 @@ import (
 )
 
 // behindAThinLine links seven members with no stores, in virtual time. The first has the thin line.
-func behindAThinLine(t *testing.T, bitsPerSecond float64) (members [7]*member) {
-	network := &slownet.Network{OneWay: func(_, _ string) time.Duration { return 20 * time.Millisecond }}
+func behindAThinLine(t *testing.T, bitsPerSecond float64) [7]*member {
+	return behindALongLine(t, bitsPerSecond, 20*time.Millisecond)
+}
+
+func behindALongLine(t *testing.T, bitsPerSecond float64, oneWay time.Duration) (members [7]*member) {
+	network := &slownet.Network{OneWay: func(_, _ string) time.Duration { return oneWay }}
 	addresses := map[peer.ID]string{}
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still on its way
 	for i := range members {
@@ -90,5 +95,31 @@ func TestSilentPeersDoNotLengthenAFetch(t *testing.T) {
 			require.ErrorIs(t, err, ErrNoneHas)
 			require.Less(t, time.Since(began), fetchTimeout+10*time.Second)
 		}
+	})
+}
+
+// A second reply would only share the line, and the first from each peer comes slowly.
+func TestAFarNodeFetchesFromOnePeerUntilItIsLevel(t *testing.T) {
+	const perSpan, spans = spanBytes>>21 + 1, 6
+	c := archive(t, nil, perSpan*spans, slices.Repeat([][]byte{make([]byte, protocol.MaxCommandBytes)}, 1<<20/protocol.MaxCommandBytes)...)
+	synctest.Test(t, func(t *testing.T) {
+		members := behindALongLine(t, 50e6, 150*time.Millisecond)
+		var asked atomic.Int32
+		for _, m := range members[1:] {
+			new(Server).serve(m.mesh, TopicLatest, 1, haveNothing)
+			fixture.Must(call(t.Context(), members[0].mesh, m.mesh.Self(), TopicLatest, []uint64{0}))
+			new(Server).serve(m.mesh, TopicSpan, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
+				if args[0] > perSpan*spans {
+					return nil, nil
+				}
+				asked.Add(1)
+				return append([][]byte{c.certificate(args[0] + perSpan - 1).Encode()}, c.blocks[args[0]:][:perSpan]...), nil
+			})
+		}
+		fetched, stale := 0, News{Roster: coop.Roster, Certificate: c.certificate(1)}
+		err := NewPeers(members[0].mesh, func(peer.ID) {}).Fetch(t.Context(), stale, Point{0, coop.Ledger}, func(*Span) { fetched++ })
+		require.ErrorIs(t, err, ErrNoneHas)
+		require.Equal(t, spans, fetched)
+		require.EqualValues(t, spans, asked.Load())
 	})
 }
