@@ -19,7 +19,7 @@ import (
 func TestAnOldNodeHearsOfNewRulesThoughItCannotReadALaterHandover(t *testing.T) {
 	var handovers []protocol.Confirmation
 	reply := [][]byte{nil}
-	for epoch, extension := range []protocol.Extension{"", protocol.Extension("").With(2, []byte("a new bylaw"))} {
+	for epoch, extension := range []protocol.Extension{"", protocol.Extension("").With(200, []byte("a new bylaw"))} {
 		h := protocol.Confirmation{Result: protocol.Result{Committee: fixture.Committee(uint32(epoch)+1, 7), Extension: extension}}
 		h.Result.Committee.Rules = protocol.NewestRules + 1
 		h.Certificate = coop.Certify(protocol.Outcome{Epoch: uint32(epoch), Height: uint64(epoch) + 1, Results: h.Path.Root(h.Result.Leaf())}, 5, handovers...)
