@@ -71,16 +71,53 @@ func (r *reader) sheetAfter(number uint64) *sheet {
 	return s
 }
 
-// addSheet adds one to the batch that ends a generation, if one is due.
-func (x *Index) addSheet(batch *pebble.Batch, g *generation, at progress) error {
+// A reckoning takes a sheet through a generation. It goes by the items as they are written, which come
+// in the sheet's own order. Going by the postings would read them all back from the archive.
+type reckoning struct {
+	*sheet
+	start uint64
+	runs  []reckonedRun // one for each posting
+}
+
+type reckonedRun struct {
+	payer, accounts protocol.AccountID
+	paid            protocol.Amount
+}
+
+// beginSheet returns nil unless a sheet is due after a generation.
+func (x *Index) beginSheet(g *generation, at progress) (k *reckoning, err error) {
 	if x.sheetDebt += int64(g.count); x.sheetDebt <= int64(x.generation/sheetsPerGeneration) {
-		return nil
+		return nil, nil
 	}
-	var s *sheet
-	if err := x.browse(at, func(r *reader) { s = r.sheetAfter(at.Postings) }); isArchives(err) {
-		return nil // The archive will be mended, and the sheet stays due.
-	} else if err != nil {
-		return err
+	err = x.browse(at, func(r *reader) {
+		k = &reckoning{r.sheetAfter(g.start), g.start, make([]reckonedRun, len(g.postings))}
+		for i := 0; i < len(k.runs) && r.check(x.Err()); i++ {
+			h := r.head(k.after + 1)
+			if k.runs[i] = (reckonedRun{payer: h.account, accounts: h.accounts}); h.device == 0 {
+				k.post(new(r.posting(k.after + 1)))
+			} else {
+				k.after++
+			}
+		}
+	})
+	if isArchives(err) {
+		return nil, nil // The archive will be mended, and the sheet stays due.
+	}
+	return k, err
+}
+
+func (k *reckoning) add(account protocol.AccountID, at position, b body) {
+	if run := &k.runs[at.number()-k.start-1]; len(b) > 1 && account < run.accounts {
+		amount := b.amount()
+		*k.edit(account) += amount
+		run.paid += amount
+	}
+}
+
+// addSheet adds one that has had all of a generation's items to the batch that ends that generation.
+func (x *Index) addSheet(batch *pebble.Batch, s *reckoning) {
+	for _, run := range s.runs {
+		*s.edit(run.payer) -= run.paid
 	}
 	x.sheetDebt = itemsPerBalance * sparsePage // The first page is free.
 	for n, page := range s.pages {
@@ -89,7 +126,6 @@ func (x *Index) addSheet(batch *pebble.Batch, g *generation, at progress) error 
 			x.sheetDebt -= itemsPerBalance * sparsePage
 		}
 	}
-	return nil
 }
 
 // lateSheets are the last that were asked for, since each is read a page at a time.

@@ -58,6 +58,17 @@ func appendBody(b []byte, e *protocol.Entry, p *row) []byte {
 	return b
 }
 
+// amount is that of the entry in a body.
+func (b body) amount() protocol.Amount {
+	first, n := codec.Uvarint(b[1:])
+	if first&(1<<formBits-1) != unusual {
+		return protocol.Amount(first >> formBits)
+	}
+	var e protocol.Entry
+	_, _ = protocol.PeekEntry(b[1+n:], &e) // appendBody wrote it
+	return e.Amount
+}
+
 // entry decodes the body of an item that is listed under the account to.
 func (r *reader) entry(b body, h *head, to protocol.AccountID) (e protocol.Entry) {
 	first, n := codec.Uvarint(b[1:])

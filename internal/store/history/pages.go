@@ -142,13 +142,21 @@ func (x *Index) writeGeneration(g *generation, at progress) error {
 	w := &pageWriter{x: x, batch: x.db.NewBatch(), start: g.start, end: at}
 	defer w.batch.Close()
 	if g.count > 0 {
-		g.sorted(w.add)
+		sheet, err := x.beginSheet(g, at)
+		if err != nil {
+			return err
+		}
+		g.sorted(func(account protocol.AccountID, at position, b body) {
+			if w.add(account, at, b); sheet != nil {
+				sheet.add(account, at, b)
+			}
+		})
 		w.endTable()
 		if w.write(); w.err == nil {
 			w.err = x.pages.SyncData()
 		}
-		if w.err == nil {
-			w.err = x.addSheet(w.batch, g, at)
+		if sheet != nil {
+			x.addSheet(w.batch, sheet)
 		}
 	}
 	if w.err != nil {
