@@ -143,8 +143,9 @@ func TestVacantNumbersTakeNoRoomInAGeneration(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	g.add(&p)
 	h.add(1, &p.row)
-	order := g.byAccount()
+	var order []uint64
+	g.sorted(func(_ protocol.AccountID, at position, _ body) { order = append(order, at.slot()) })
 	runtime.ReadMemStats(&after)
-	require.Equal(t, []uint32{1, 0}, order)
+	require.Equal(t, []uint64{1, 0}, order)
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(400<<10))
 }

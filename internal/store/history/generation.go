@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"slices"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -70,7 +69,7 @@ func (g *generation) read(i uint32) (position, body) {
 	return positionOf(g.start+uint64(it.posting)+1, uint64(i-p.first)), bodyAt(p.bodies[it.body:])
 }
 
-// find visits those of some wants in the generation that are listed under an account. Like sorted, it lets its misses of the cache overlap.
+// find visits those of some wants in the generation that are listed under an account. It lets its misses of the cache overlap.
 func (g *generation) find(account protocol.AccountID, wants []want, visit func(want, body)) {
 	var items [batch]item
 	var bodies [batch]body
@@ -127,43 +126,4 @@ func (c *chain) take(w walk) bool {
 		}
 	}
 	return true
-}
-
-// byAccount returns the items' indexes, sorted by account and then by position.
-func (g *generation) byAccount() []uint32 {
-	unopened := g.accounts
-	next, order := new(sparse[protocol.AccountID, uint32]), make([]uint32, g.count)
-	for i := range g.count {
-		*next.edit(min(g.item(i).account, unopened))++
-	}
-	bounced, before := order[g.count-next.get(unopened):], uint32(0)
-	for _, place := range next.from(0) {
-		*place, before = before, before+*place
-	}
-	for i := range g.count {
-		place := next.edit(min(g.item(i).account, unopened))
-		order[*place] = i
-		*place++
-	}
-	slices.SortFunc(bounced, func(a, b uint32) int {
-		return cmp.Or(cmp.Compare(g.item(a).account, g.item(b).account), cmp.Compare(a, b))
-	})
-	return order
-}
-
-// sorted visits all the items in that order. They lie all over memory, so it
-// fetches a batch at a time, in short loops whose misses of the cache overlap.
-func (g *generation) sorted(visit func(protocol.AccountID, position, body)) {
-	var items [batch]item
-	var bodies [batch]body
-	for indexes := range slices.Chunk(g.byAccount(), batch) {
-		for n, i := range indexes {
-			items[n] = *g.item(i)
-		}
-		g.fetch(items[:len(indexes)], &bodies)
-		for n, i := range indexes {
-			it := &items[n]
-			visit(it.account, positionOf(g.start+uint64(it.posting)+1, uint64(i-g.postings[it.posting].first)), bodies[n])
-		}
-	}
 }
