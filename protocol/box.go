@@ -34,9 +34,9 @@ type TailKey [32]byte
 
 // tailKey returns the key that a sealed tail must have, if it has any. It may be shown only once it has opened the
 // tail, which proves that the sealer knew it: a cheat could otherwise copy the public key of another's tail, and have that opened.
-func (s BoxSecret) tailKey(sealed []byte) (k TailKey) {
+func tailKey(private *ecdh.PrivateKey, sealed []byte) (k TailKey) {
 	if sender, err := ecdh.X25519().NewPublicKey(sealed[:min(len(sealed), len(PublicKey{}))]); err == nil {
-		shared, _ := s.private().ECDH(sender) // none, for a key of low order
+		shared, _ := private.ECDH(sender) // none, for a key of low order
 		copy(k[:], shared)
 	}
 	return k
@@ -79,7 +79,7 @@ func (s BoxSecret) Wrap(boxKey PublicKey) ([]byte, error) { return seal(boxKey, 
 
 // Unwrap opens what Wrap sealed to s, and checks that it is the private half of sealKey.
 func (s BoxSecret) Unwrap(wrapped []byte, sealKey PublicKey) (BoxSecret, error) {
-	plain, err := s.tailKey(wrapped).open(s.Public(), wrapInfo, wrapped)
+	plain, err := tailKey(s.private(), wrapped).open(s.Public(), wrapInfo, wrapped)
 	if err != nil || len(plain) != len(s) || BoxSecret(plain).Public() != sealKey {
 		return BoxSecret{}, Errorf(BadProof, "the secret was not wrapped for this key")
 	}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/ecdh"
 	"fmt"
 	"slices"
 
@@ -61,10 +62,16 @@ func Weight(raw []byte) int {
 	return 1
 }
 
+// IsSync reports whether some bytes are a sync, if they are any command.
+func IsSync(raw []byte) bool {
+	const kindAt = 5
+	return len(raw) > kindAt && (raw[kindAt] == 1 || raw[kindAt] == packedSyncKind)
+}
+
 // Work is about how long VerifyAll takes over some bytes, in the time of an empty sync. Unlike Weight, it is no rule.
 func Work(raw []byte) int {
-	const kindAt, checkedAlone = 5, 8
-	if len(raw) > kindAt && (raw[kindAt] == 1 || raw[kindAt] == packedSyncKind) {
+	const checkedAlone = 8
+	if IsSync(raw) {
 		return 1 + len(raw)>>10
 	}
 	return checkedAlone + Weight(raw) + len(raw)>>10
@@ -168,10 +175,10 @@ type Verifier struct {
 	Ledger Hash
 	Rules  int // the version in force
 
-	sealKeys []PublicKey // for each epoch up to its own, what the tails of receipts are sealed to
-	seals    []BoxSecret // and the secret that opens them
-	tailKeys *[]TailKey  // in VerifyBlock, those still to be used; they take the place of the secrets
-	roster   *Roster     // up to its own epoch
+	sealKeys []PublicKey        // for each epoch up to its own, what the tails of receipts are sealed to
+	seals    []*ecdh.PrivateKey // and the secret that opens them
+	tailKeys *[]TailKey         // in VerifyBlock, those still to be used; they take the place of the secrets
+	roster   *Roster            // up to its own epoch
 	archived bool
 }
 

@@ -115,7 +115,7 @@ func (vr Verifier) unseal(p *Payment) (plain []byte, k TailKey) {
 		return nil, TailKey{}
 	}
 	if vr.tailKeys == nil {
-		k = vr.seals[p.Epoch].tailKey(p.Sealed)
+		k = tailKey(vr.seals[p.Epoch], p.Sealed)
 	}
 	plain, err := k.open(vr.sealKeys[p.Epoch], p.sealInfo(vr.Ledger), p.Sealed)
 	if err != nil {
@@ -139,7 +139,9 @@ func (p *Payment) segment(plain []byte) *Segment {
 	var e Entry
 	b := s.Data
 	for n := 0; n < s.Count && err == nil; n++ {
-		b, err = ReadEntry(b, &e)
+		if b, err = PeekEntry(b, &e); err == nil {
+			err = e.Check()
+		}
 	}
 	if err != nil || len(b) > 0 {
 		return nil

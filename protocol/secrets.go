@@ -184,7 +184,7 @@ func (r *Roster) Verifiers(secrets Secrets) Verifiers {
 			if !known {
 				return Verifier{}, ErrLacksSecret
 			}
-			verifier.seals = append(verifier.seals, secret.box())
+			verifier.seals = append(verifier.seals, secret.box().private())
 		}
 		return verifier, nil
 	}

@@ -38,7 +38,7 @@ func (e *Entry) hasOnlyGrant() bool {
 	return *e == Entry{To: e.To, Amount: e.Amount, Time: e.Time, GrantedAt: e.GrantedAt}
 }
 
-// decodeTail undoes encodeTail.
+// decodeTail undoes encodeTail. It leaves Entry.Check to the caller.
 func decodeTail(plain []byte) (*Segment, error) {
 	var s Segment
 	var shared Time
@@ -52,18 +52,19 @@ func decodeTail(plain []byte) (*Segment, error) {
 		return &s, err
 	}
 	var e Entry
-	var entries []Entry
 	b := s.Data
+	s.Data = make([]byte, 0, 2*len(b))
 	for range s.Count {
-		if b, err = ReadEntry(b, &e); err != nil {
+		previous := e.Time
+		if b, err = PeekEntry(b, &e); err != nil {
 			return nil, err
 		} else if !e.noted() {
 			e.GrantedAt = shared
 		}
-		entries = append(entries, e)
+		s.Data = AppendEntry(s.Data, &e, previous)
 	}
 	if len(b) > 0 {
 		return nil, errBadEntry
 	}
-	return new(NewSegment(s.Device, s.First, s.Prev, entries)), nil
+	return &s, nil
 }

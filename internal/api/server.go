@@ -6,19 +6,14 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/platform/door"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 )
 
-const (
-	// maxSpareWorkers is how many goroutines may wait for a connection to serve.
-	maxSpareWorkers = 256
-	// acceptAgainAfter is the pause after a port has failed to accept, as it does when descriptors run out.
-	acceptAgainAfter = 100 * time.Millisecond
-)
+// acceptAgainAfter is the pause after a port has failed to accept, as it does when descriptors run out.
+const acceptAgainAfter = 100 * time.Millisecond
 
 // A Server serves one Service on any number of listeners.
 type Server struct {
@@ -31,15 +26,14 @@ type Server struct {
 	log     *slog.Logger
 	alive   context.Context
 	stop    context.CancelFunc
-
-	jobs  chan func()
-	spare atomic.Int32 // workers that wait for a job
+	workers *throttle.Workers
 }
 
 // NewServer makes a server for service, which lets new callers in a gap apart.
 func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Server {
-	s := &Server{service: service, door: door.ForDevices(), gap: gap, log: log, jobs: make(chan func())}
+	s := &Server{service: service, door: door.ForDevices(), gap: gap, log: log}
 	s.alive, s.stop = context.WithCancel(context.Background())
+	s.workers = throttle.NewWorkers(s.alive)
 	return s
 }
 
@@ -60,7 +54,7 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 		place, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.start(s.newConn(place.(*door.Conn).Requests(config)).serve)
+			s.workers.Go(s.newConn(place.(*door.Conn).Requests(config)).serve)
 		case s.alive.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -69,29 +63,6 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 			s.log.Error("a port cannot accept callers", "error", err)
 			_ = throttle.Sleep(s.alive, acceptAgainAfter) // the next Accept fails if the server has been closed
 		}
-	}
-}
-
-// start runs a job on a goroutine that has served before, if one is spare. A new one's stack would be copied
-// each time that it doubled, four times in a handshake and a query.
-func (s *Server) start(job func()) {
-	select {
-	case s.jobs <- job:
-	default:
-		go s.work(job)
-	}
-}
-
-func (s *Server) work(job func()) {
-	for job != nil {
-		job()
-		if job = nil; s.spare.Add(1) <= maxSpareWorkers {
-			select {
-			case job = <-s.jobs:
-			case <-s.alive.Done():
-			}
-		}
-		s.spare.Add(-1)
 	}
 }
 

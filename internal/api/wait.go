@@ -57,7 +57,7 @@ func (w *waiter) Tell(advice client.Advice) bool {
 	if !c.stream.Place.Rise() {
 		return false
 	}
-	c.server.start(func() {
+	c.server.workers.Go(func() {
 		w.settled.Wait()
 		_ = c.stream.SetWriteDeadline(time.Now().Add(adviceTimeout)) // fails only if the write will
 		if c.send(w.call, wire.Reply{Result: wire.EncodeAdvice(advice)}.Encode()) != nil || w.last {

@@ -144,13 +144,11 @@ func (a *Admitter) recall(ctx context.Context, order *protocol.Verified, busy er
 
 // VerifyCommand verifies a command from outside.
 func (a *Admitter) VerifyCommand(ctx context.Context, raw []byte) (command *protocol.Verified, err error) {
-	decoded, err := protocol.DecodeCommand(a.Verifier.Ledger, raw)
-	if err != nil {
-		return nil, err
-	}
 	priority := throttle.Ordinary
-	if decoded.Sync != nil {
+	if protocol.IsSync(raw) { // Decoding one unpacks it, which must wait for its turn.
 		priority = throttle.Urgent
+	} else if _, err := protocol.DecodeCommand(a.Verifier.Ledger, raw); err != nil {
+		return nil, err
 	}
 	gone := a.Gate.Check(ctx, priority, func() { command, err = a.Verifier.Verify(raw) })
 	return command, cmp.Or(gone, err)

@@ -280,6 +280,7 @@ func cosignRequest(ledger protocol.Hash, number, height uint64, q protocol.Query
 
 // ServeCosigning answers peers' requests for signatures, until ctx ends.
 func (s *Service) ServeCosigning(ctx context.Context) {
+	workers := throttle.NewWorkers(ctx)
 	s.Mesh.Handle(TopicCosigned, s.Cosigners.hear)
 	s.Mesh.Handle(TopicCosign, func(from peer.ID, request []byte) {
 		if len(request) < 8 {
@@ -302,13 +303,13 @@ func (s *Service) ServeCosigning(ctx context.Context) {
 			s.Mesh.Send(from, TopicCosigned, reply)
 			return
 		}
-		go func() {
+		workers.Go(func() {
 			defer release()
 			defer s.Cosigners.drop(from, number)
 			if signature := s.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:]); ctx.Err() == nil {
 				s.Mesh.Send(from, TopicCosigned, append(reply, signature...))
 			}
-		}()
+		})
 	})
 }
 

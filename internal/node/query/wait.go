@@ -82,7 +82,7 @@ func (s *Service) isRipe(ctx context.Context, g *admission.Guest, beginning bool
 	var view *protocol.View
 	if height := s.Replica.Certified(); s.reach(ctx, q, height) == nil {
 		_ = g.LookUp(ctx, func() int {
-			view, _ = s.view(ctx, q, height)
+			view, _ = s.view(ctx, q, height, new([]protocol.Line))
 			return 0
 		})
 	}

@@ -46,8 +46,14 @@ type telling struct {
 //
 // Only a confirmed spend takes time to look up. So each is looked up once, or a stranger could name it thousands of times, and time the answer.
 func (x *Index) Tell(ctx context.Context, q *protocol.Query, views []protocol.SpendView) error {
+	return x.TellInto(ctx, q, views, new([]protocol.Line))
+}
+
+// TellInto is Tell for a caller that lends the memory which the views will point into.
+func (x *Index) TellInto(ctx context.Context, q *protocol.Query, views []protocol.SpendView, lines *[]protocol.Line) error {
+	*lines = slices.Grow((*lines)[:0], len(q.Spends))
 	err := x.read(ctx, q.Height, func(r *reader) {
-		t := &telling{reader: r, q: q, views: views}
+		t := &telling{reader: r, q: q, views: views, told: *lines}
 		t.listSearches()
 		own, sales := t.findRuns()
 		t.tellSales(ctx, sales)
@@ -188,10 +194,7 @@ func (t *telling) tell(s *search, e *protocol.Entry) {
 		} else if t.views[i].Bounced = s.head.bounces(e.To); t.views[i].Bounced {
 			continue
 		}
-		if len(t.told) == cap(t.told) {
-			t.told = make([]protocol.Line, 0, min(len(t.searches), 128))
-		}
-		t.told = append(t.told, protocol.Line{})
+		t.told = t.told[:len(t.told)+1]
 		t.views[i].Line = &t.told[len(t.told)-1]
 		s.head.describe(t.views[i].Line, s.Seq, e)
 	}
