@@ -8,7 +8,6 @@ package codec
 import (
 	"bytes"
 	"encoding/binary"
-	"math/bits"
 )
 
 // A Codec either writes to a buffer or reads from one.
@@ -113,18 +112,15 @@ func (c *Codec) Struct(v any) {
 
 // Uvarint reads a number in its shortest form; n is 0 if there is none.
 func Uvarint(b []byte) (v uint64, n int) {
-	// Each spend has several, whose lengths no processor can predict. So up to eight bytes are read with no branch on that.
-	const more = 0x8080808080808080
-	if len(b) >= 8 {
-		v = binary.LittleEndian.Uint64(b)
-		if ends := ^v & more; ends != 0 {
-			last := uint(bits.TrailingZeros64(ends)) & 56
-			if v &= (ends - 1) &^ ends &^ more; (v|1)>>last == 0 {
-				return 0, 0
-			}
-			v = v&0x007f007f007f007f | v&0x7f007f007f007f00>>1
-			v = v&0x00003fff00003fff | v&0x3fff00003fff0000>>2
-			return v&0x0fffffff | v>>32<<28, int(last/8) + 1
+	// Most numbers are short, and each spend has three.
+	if len(b) >= 3 {
+		switch x, y, z := uint64(b[0]), uint64(b[1]), uint64(b[2]); {
+		case x < 0x80:
+			return x, 1
+		case 0 < y && y < 0x80:
+			return x&0x7f | y<<7, 2
+		case y >= 0x80 && 0 < z && z < 0x80:
+			return x&0x7f | y&0x7f<<7 | z<<14, 3
 		}
 	}
 	v, n = binary.Uvarint(b)
