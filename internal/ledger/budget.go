@@ -8,11 +8,15 @@ import "ferrowmere.coop/tallyline/protocol"
 //
 // Syncs and hand-ins are counted apart, or a cheat could keep its receipts out with its own syncs. So are an account's
 // devices, or a thief could hold up the member's others. Its lost devices share one device's rate, so an account adds
-// at most 6 * (128 + 32) bytes a second, where the runbook plans 1,585 for the whole ledger.
+// at most 6 * (128 + 32) + 4 bytes a second, where the runbook plans 1,585 for the whole ledger.
 const (
 	budgetBurst = 2 << 20 // over 40,000 spends with the longest references
 	// commandOverhead is for the block that a command may have to itself.
 	commandOverhead = 128
+
+	// An account also has one budget for very long logs, of which a byte comes back each longLogByte. Only a full segment that
+	// is wholly new may use it. It takes over before the device's own is used up, which leaves that enough for the log's end.
+	longLogBurst, longLogByte, longLogFrom = 8 << 20, protocol.Period(250), budgetBurst * 7 / 8
 
 	// maxLoneSignatures is how many an order may have if it rests on one key. Such orders are bounded by their number, so they must be small.
 	maxLoneSignatures = 4
@@ -56,13 +60,19 @@ func (a *account) budgetOf(d *device, now protocol.Time, lookUp func(protocol.De
 	return d.budget.regained(now, lost)
 }
 
-// charged returns a device's budget once a command of its own is archived, and whether that fits.
-func (s *state) charged(v *protocol.Verified) (b budget, fits bool) {
-	d, kind := s.devices.at(v.Device), ofSyncs
+// charged returns a device's budget once a command of its own is archived, its account's longLogsPaid, and whether the command fits.
+func (l *Ledger) charged(v *protocol.Verified) (b budget, longLogsPaid protocol.Time, fits bool) {
+	d, kind := l.devices.at(v.Device), ofSyncs
 	if v.HandIn != nil {
 		kind = ofHandIns
 	}
-	b = s.accounts.at(d.account).budgetOf(d, s.now, s.devices.at)
-	b.used[kind] += uint32(len(v.Raw)) + commandOverhead
-	return b, b.used[kind] <= budgetBurst
+	a, size := l.accounts.at(d.account), uint32(len(v.Raw))+commandOverhead
+	b = a.budgetOf(d, l.now, l.devices.at)
+	if l.Rules() >= 2 && v.Sync != nil && v.Segment.Count == protocol.MaxSegmentEntries && v.Segment.First == d.tip+1 && b.used[kind]+size > longLogFrom {
+		if paid := max(a.longLogsPaid, l.now).Add(longLogByte * protocol.Period(size)); paid <= l.now.Add(longLogByte*longLogBurst) {
+			return b, paid, true
+		}
+	}
+	b.used[kind] += size
+	return b, a.longLogsPaid, b.used[kind] <= budgetBurst
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -128,11 +127,11 @@ func TestLong_AnAccountsLostDevicesShareOneRate(t *testing.T) {
 
 func TestALogThatIsOverTheBudgetIsOnlyDelayed(t *testing.T) {
 	w := newWorld(t)
-	ada, shop := w.open(1000_00, 2), w.open(0, 0)
+	ada, shop := w.open(4000_00, 2), w.open(0, 0)
 	d := ada.phones[0]
-	d.sync(900_00)
+	d.sync(3600_00)
 	var delays int
-	for head := d.Segment(1, 0).Prev; w.view(shop.id).Balance < 750_00; {
+	for head := d.Segment(1, 0).Prev; w.view(shop.id).Balance < 3000_00; {
 		first := uint64(w.view(shop.id).Balance) + 1
 		entries := make([]p.Entry, p.MaxSegmentEntries)
 		for i := range entries {
@@ -153,22 +152,33 @@ func TestALogThatIsOverTheBudgetIsOnlyDelayed(t *testing.T) {
 }
 
 // workloads/corners/long-logs.json has logs of up to 300,000 spends, and allows three minutes for them.
-func TestALogOfAHundredThousandRealSpendsIsConfirmedAtOnce(t *testing.T) {
-	if knownbug.Shown(t, 1000, "over_budget") {
-		return
-	}
+func TestAnAccountHasOneBudgetForVeryLongLogs(t *testing.T) {
 	w := newWorld(t)
-	ada, shop := w.open(2000_00, 1), w.open(0, 0)
-	d := ada.phones[0]
-	d.sync(2000_00)
+	ada, shop := w.open(20_000_00, 2), w.open(0, 0)
 	entries := slices.Repeat([]p.Entry{{To: shop.id, Amount: 1, Ref: "till-12345-eKq3x9TbwB7K/0.01"}}, p.MaxSegmentEntries)
-	for first, head := uint64(1), d.Segment(1, 0).Prev; first <= 100_000; first += p.MaxSegmentEntries {
-		segment := p.NewSegment(d.Device, first, head, entries)
-		head = segment.HeadAt(segment.Last())
-		if code := w.apply(p.SignSync(coop.Ledger, d.Key, segment, head, p.Request{})).Code; code != p.OK {
-			t.Fatalf("the spends from %d on got %s", first, code)
+	handOver := func(d *phone) (confirmed uint64, bytes int) {
+		d.sync(4000_00)
+		for head := d.Segment(1, 0).Prev; ; confirmed += p.MaxSegmentEntries {
+			sign := func(entries []p.Entry) (sync []byte, end p.Hash) {
+				segment := p.NewSegment(d.Device, confirmed+1, head, entries)
+				end = segment.HeadAt(segment.Last())
+				return p.SignSync(coop.Ledger, d.Key, segment, end, p.Request{}), end
+			}
+			sync, end := sign(entries)
+			if code := w.apply(sync).Code; code != p.OK {
+				equal(t, code, p.OverBudget)
+				return confirmed, bytes
+			}
+			head, bytes = end, bytes+len(sync)
 		}
 	}
+	confirmed, bytes := handOver(ada.phones[0])
+	require.Greater(t, confirmed, uint64(250_000))
+	require.Less(t, bytes, 10<<20)
+	equal(t, w.view(ada.id).Devices[0].Heavy, true)
+	w.restart()
+	_, bytes = handOver(ada.phones[1])
+	require.InDelta(t, 2<<20, bytes, 128<<10, "another device brings only its own budget")
 }
 
 // A member's orders are bounded by their number, so they must not be large.

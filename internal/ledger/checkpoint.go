@@ -105,7 +105,7 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.sales.rate)
 	c.Fixed(a.recovery[:])
 	c.Fixed(a.origin[:])
-	codec.Signed(c, &a.invitedUntil, &a.openedAt)
+	codec.Signed(c, &a.invitedUntil, &a.openedAt, &a.longLogsPaid)
 	codec.Signed(c, &a.opened)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments, &a.invitedAfter)

@@ -242,7 +242,7 @@ func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed 
 	if l.AdmitDevice(v.Device, v.Key) != nil {
 		return protocol.Result{Code: protocol.UnknownDevice}, false
 	}
-	budget, fits := l.charged(v)
+	budget, longLogsPaid, fits := l.charged(v)
 	switch {
 	case !fits && l.effectOnDevice(v) == Changes: // a proof of cheating always gets in, but only once
 		return protocol.Result{Code: protocol.OverBudget}, false
@@ -255,6 +255,9 @@ func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed 
 	}
 	if changed {
 		l.editDevice(v.Device).budget = budget
+		if account := l.devices.at(v.Device).account; l.accounts.at(account).longLogsPaid != longLogsPaid {
+			l.editAccount(account).longLogsPaid = longLogsPaid
+		}
 	}
 	l.assert(l.devices.at(v.Device).account)
 	return result, changed

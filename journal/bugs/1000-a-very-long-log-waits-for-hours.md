@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the lab, once [its payments were real](../an-honest-lab.md), at 610fe6f2.
 
@@ -9,14 +9,15 @@ and then gets `over_budget`. By arithmetic, the longest would take ten hours mor
 
 **Cause.** A device's budget of archive is 2 MiB, and then 128 bytes a second. That held 300,000 entries of 7 bytes. Real ones take 13 to 39.
 
-**What was weighed.** None of this was built.
+**What was weighed.** The last was built.
 
-| Option | Why not yet |
+| Option | |
 |---|---|
 | A budget of 8 MiB | A liar with one member's key could then add four times as much, which `TestLong_OneLiarWithOneMembersKeyCannotFillEveryArchive` forbids. |
 | Charge new entries a quarter of their bytes | A member who pays their own account could then keep up four times the rate for ever, which is more than the runbook plans for the whole ledger. |
-| A third budget, of 6 MiB with a very slow rate, for full segments that are wholly new | The likeliest fix. It needs a field in the checkpoint, and a longer log in `TestALogThatIsOverTheBudgetIsOnlyDelayed`. Each new device would bring a fresh one, so it should be the account's. |
+| A third budget, of 6 MiB with a very slow rate, for full segments that are wholly new | It needs a field in the checkpoint, and a longer log in `TestALogThatIsOverTheBudgetIsOnlyDelayed`. Each new device would bring a fresh one, so it should be the account's. |
 
-Any of them also needs a faster allowance at admission. At 50 KB a second, 7.5 MB take 150 s, and the workload's links are slow for the first 64 of its 179.
+**Fix.** Under version 2, each account has 8 MiB for such segments, which refills at 4 bytes a second. A member can so add 8 MiB more than before, once, beside the 24 MiB that an account's devices already had.
+We expected to need a faster allowance at admission too, but [packed entries](../smaller-entries.md) halved the bytes. With both, the workload kept every promise, and its longest wait was 89 s. Version 1 has the limit as before.
 
-**Test.** `TestALogOfAHundredThousandRealSpendsIsConfirmedAtOnce` in `internal/ledger`, expected to fail.
+**Test.** `TestAnAccountHasOneBudgetForVeryLongLogs` in `internal/ledger`.
