@@ -83,6 +83,8 @@ type Exchanged struct {
 	Appointment *Appointment
 	// Quiet says that nothing waits and the device is not one of a crowd, so this is a good time to Fill its history.
 	Quiet bool
+	// Crowded is one node's word that others are waiting for it. Whatever nobody has asked for should then be left to a later sync.
+	Crowded bool
 }
 
 // Exchange carries out a plan over the client's transport. With an error, it still returns what the device had learnt by then.
@@ -156,6 +158,7 @@ func (x *exchange) run(p Plan) (err error) {
 	if x.Synced.Waiting, x.Synced.Rush = x.Waiting, x.rush; x.untold || x.Account == nil {
 		err = cmp.Or(err, x.device.Keep(nil, func(t *sales.Table) { x.tell(t, nil) }))
 	}
+	x.Crowded = x.last.Crowded
 	x.Quiet = err == nil && x.Waiting == 0 && !x.rush && (p.Keeps == nil || !p.Keeps.rush)
 	if err == nil && p.Card && x.Account != nil {
 		_ = x.fetchName() // requests work without it, and the next sync tries again

@@ -310,8 +310,8 @@ func (n *Node) Wait(ctx context.Context, wait client.Wait, caller api.Waiter) (c
 	return n.queries.Wait(ctx, wait, caller)
 }
 
-// Crowded reports whether refills are waiting at the node.
-func (n *Node) Crowded() bool { return n.pipeline.Gate.Crowded() }
+// Crowded reports whether refills or reads are waiting at the node.
+func (n *Node) Crowded() bool { return n.pipeline.Gate.Busy() }
 
 // Notices returns those of f+1 nodes that are keeping readers waiting, encoded, or nil.
 func (n *Node) Notices() []byte { return n.pipeline.Gate.Lobby.Notices() }

@@ -108,7 +108,7 @@ func (p *Phone) Sync(ctx context.Context, c *client.Client, wish Wish) (s Synced
 	plan.Keeps, plan.Refilled, plan.Informed = wish.Keeps, wish.Refilled, wish.Informed
 	known, _ := p.Statement() // no sync fails for want of it
 	s.Exchanged, err = c.Exchange(ctx, p.Device, plan)
-	s.Fills = err == nil && known.Lacks() && s.Quiet
+	s.Fills = err == nil && known.Lacks() && s.Quiet && !s.Crowded
 	return s, err
 }
 

@@ -46,6 +46,8 @@ const (
 	maxUnsigned = 32 << 20
 	// maxStewardReads is how many queries of one steward's key may be under way. Each holds memory and a connection.
 	maxStewardReads = 32
+	// slowTurn is how long a member's look-up may take, with its wait, before the node counts as busy.
+	slowTurn = 250 * time.Millisecond
 	// turnPatience is how long a member's query waits for its turn. Its caller must still be there when it is answered.
 	turnPatience = 5 * time.Second
 )
@@ -80,6 +82,7 @@ type Gate struct {
 	Unsigned *semaphore.Weighted // the bytes of answers that wait for signatures; nobody waits for this room
 
 	queued    atomic.Pointer[func() int] // see Watch
+	slowAt    atomic.Pointer[time.Time]  // when a look-up last took slowTurn
 	crowdedAt atomic.Pointer[time.Time]
 
 	senders *throttle.Limiter[sender]
@@ -127,6 +130,7 @@ func (g *Gate) LookUp(ctx context.Context, reader ledger.Holder, key protocol.Pu
 	}
 	waiting, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
+	defer time.AfterFunc(slowTurn, func() { g.slowAt.Store(new(time.Now())) }).Stop()
 	if g.lookUp(waiting, groups, work) != nil {
 		return cmp.Or(ctx.Err(), errReadsWait)
 	}
@@ -151,9 +155,13 @@ func (g *Gate) Crowded() bool {
 	if queued := g.queued.Load(); queued != nil && g.Load.Fullness() > leastCrowded && g.Load.Backlog((*queued)()) > crowdedBacklog {
 		g.crowdedAt.Store(&now)
 	}
-	at := g.crowdedAt.Load()
-	return at != nil && now.Sub(*at) < crowdLingers
+	return lately(g.crowdedAt.Load())
 }
+
+// Busy reports whether refills or reads are waiting, so that a read which can wait should.
+func (g *Gate) Busy() bool { return g.Crowded() || lately(g.slowAt.Load()) || g.Lobby.Busy() }
+
+func lately(at *time.Time) bool { return at != nil && time.Since(*at) < crowdLingers }
 
 // AwaitRoom holds back the hand-ins that come with a query while the node is full. Refusing them at once would send their device to other nodes.
 func (g *Gate) AwaitRoom(ctx context.Context) error {

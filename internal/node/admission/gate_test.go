@@ -51,6 +51,16 @@ func TestAStewardHasOnlySoManyReadsUnderWay(t *testing.T) {
 	require.NoError(t, err, "a read that ends gives its place back")
 }
 
+func TestANodeIsBusyOnlyWhileLookUpsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate()
+		for _, takes := range []time.Duration{slowTurn / 2, 2 * slowTurn, slowTurn / 2} {
+			require.NoError(t, gate.LookUp(t.Context(), ledger.Holder{Account: 1}, protocol.PublicKey{}, nil, func() { time.Sleep(takes) }))
+			require.Equal(t, takes > slowTurn, gate.Busy())
+		}
+	})
+}
+
 // The committee confirms nothing, and one steward sends each of seven nodes as many long orders as her allowance permits.
 func TestOneKeysOrdersLeaveHalfABlockHoweverSlowTheCommitteeIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

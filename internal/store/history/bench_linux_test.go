@@ -53,6 +53,12 @@ func BenchmarkUpdate(b *testing.B) {
 	runtime.GC()
 	measure("receipts", func() {}, receipts)
 	measure("news", func() {}, news)
+	measure("page", func() {}, func(q *protocol.Query) error { // as a wallet fetches to fill a gap
+		q.Limit = protocol.MaxPage
+		page, err := x.Statement(b.Context(), q)
+		q.Body(&protocol.View{Statement: page})
+		return err
+	})
 	measure("cold-receipts", func() { forgetPages(b, dir) }, receipts)
 	measure("cold-news", func() { forgetPages(b, dir) }, news)
 }

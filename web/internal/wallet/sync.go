@@ -55,7 +55,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 		}
 		r, err := w.refresh(ctx, c, wish)
 		w.diary.replace(r.Appointment, nil)
-		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComesBack: r.Appointment != nil, Quiet: r.Quiet, Near: c.Served().Web}
+		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComesBack: r.Appointment != nil, Quiet: r.Quiet && !r.Crowded, Near: c.Served().Web}
 		return err
 	})
 	return result, err
