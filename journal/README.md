@@ -76,7 +76,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Overload](overload.md) | Pace new connections, because handshakes starved the consensus. |
 | [One measure of load, and one queue](one-queue.md) | Let callers in as fast as requests finish, whatever the node is short of. In a rush, read only what cannot wait. |
 | [Refills really go first](refills-first.md) | Only commands may slow the door, since a node cannot tell what a caller in the kernel's queue wants. |
-| [Waiting out a rush](lobby.md) | A payee keeps its connection, and its node wakes it. A small signed read now and then bounds what a liar can do. |
+| [Waiting out a rush](lobby.md) | A payee keeps its connection, and its node wakes it. What a seat costs, and how the first version collapsed. |
+| [Waiting by notices, and not by timers](notices.md) | A device waits for as long as f+1 nodes sign that it should, so a long line adds no work. |
 | [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |
 | [The size of the node](binary-size.md) | One build tag and stripping take it from 80 MB to 46. The unused network stack is only 4 of them, and stays. |
 | [A release that anyone can rebuild](release.md) | A Go program writes the archives, and no tag, path or date gets into them. |

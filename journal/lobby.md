@@ -1,5 +1,7 @@
 # Waiting out a rush
 
+[Notices](notices.md) have since replaced the proofs and the timers that this page describes.
+
 ## The problem
 
 In the ten-minute burst at ded9d1a5 a payee came back five times, on a timer of 42 to 100 s, and submitted a sync each time only to hear that the rush was still on. That made 7.9 to 10.6 connections
