@@ -16,6 +16,9 @@ const (
 	// maxWoken is how many devices may have been told to read, and not yet have been answered. That keeps a node busy across
 	// slow links, with a short line. A device that has yet to send its query counts for wokenFor at most, since it may have gone.
 	maxWoken, wokenFor = 256, 4 * time.Second
+	// firstWoken is how many are woken when a rush ends, and each that finishes makes room for one more. The
+	// first payees hand in the logs of payers who never came, and those who read at the same time all do so.
+	firstWoken = 32
 	// accountSeats is one for each key that an account can have at a time.
 	accountSeats = protocol.MaxDevices + 1
 	// returnGap is how far apart the devices that got no seat are asked to come back. Their handshakes then take about half a core.
@@ -38,6 +41,7 @@ type Lobby struct {
 	stirred    map[*Guest]bool
 	woken      map[protocol.PublicKey]time.Time
 	reading    int       // woken devices whose queries are under way
+	withheld   int       // how far below maxWoken those who waited out a rush are kept
 	nextReturn time.Time // when the last device that got no seat is due back
 }
 
@@ -114,9 +118,14 @@ func (l *Lobby) Note(outlook Outlook) {
 		if now.Sub(l.rushSeen) > rushBreak {
 			l.rushBegan = now
 		}
-		l.rushSeen = now
+		l.rushSeen, l.withheld = now, maxWoken-firstWoken
 	}
-	maps.DeleteFunc(l.woken, func(_ protocol.PublicKey, at time.Time) bool { return now.Sub(at) > wokenFor })
+	for key, at := range l.woken {
+		if now.Sub(at) > wokenFor {
+			delete(l.woken, key)
+			l.withheld = max(l.withheld-1, 0)
+		}
+	}
 	l.wake()
 }
 
@@ -181,7 +190,7 @@ func (l *Lobby) Reading(key protocol.PublicKey) (answered func()) {
 func (l *Lobby) answered() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.reading--
+	l.reading, l.withheld = l.reading-1, max(l.withheld-1, 0)
 	l.wake()
 }
 
@@ -206,11 +215,12 @@ func (l *Lobby) Notices() []byte {
 func (l *Lobby) Busy() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return !l.isOpen(client.UntilTurn)
+	return !l.isOpen(client.UntilTurn) || !l.outlook.Rush && l.lines[client.UntilCalm].Len() > 0
 }
 
 func (l *Lobby) isOpen(until client.Until) bool {
-	return !l.outlook.Crowded && len(l.woken)+l.reading < maxWoken && (until == client.UntilTurn || until == client.UntilCalm && !l.outlook.Rush)
+	room := maxWoken - len(l.woken) - l.reading
+	return !l.outlook.Crowded && (until == client.UntilTurn && room > 0 || until == client.UntilCalm && !l.outlook.Rush && room > l.withheld)
 }
 
 // wake takes from the two lines by turns, so that neither can shut the other out.

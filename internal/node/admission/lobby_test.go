@@ -69,6 +69,10 @@ func TestTheLobbyWakesDevicesInOrderAndOnlyAsFastAsTheyAreAnswered(t *testing.T)
 		l.Note(crowd)
 		require.Zero(t, toldTo(client.ReadNow, guests...), "neither in a rush, nor while refills wait")
 		l.Note(calm)
+		require.Equal(t, firstWoken+10, toldTo(client.ReadNow, guests...))
+		require.True(t, l.Busy())
+		l.withheld = 0
+		l.Note(calm)
 		require.True(t, l.Busy())
 		require.Equal(t, maxWoken+10, toldTo(client.ReadNow, guests[:maxWoken+10]...), "those who have gone take no room")
 		require.Equal(t, maxWoken+10, toldTo(client.ReadNow, guests...))
@@ -85,6 +89,19 @@ func TestTheLobbyWakesDevicesInOrderAndOnlyAsFastAsTheyAreAnswered(t *testing.T)
 		require.Equal(t, 2*maxWoken-10, toldTo(client.NotYet, guests...))
 		require.Zero(t, l.Seated()+len(l.accounts))
 	})
+}
+
+func TestAfterARushEachAnswerWakesTwoUntilTheNodeIsBusy(t *testing.T) {
+	l, guests := NewLobby(), make([]*guest, 4*maxWoken)
+	l.Note(rush)
+	for n := range guests {
+		guests[n] = new(guest).enter(l, n, n, client.UntilCalm)
+	}
+	l.Note(calm)
+	for answered := range 2 * maxWoken {
+		require.Equal(t, min(firstWoken+answered, maxWoken), toldTo(client.ReadNow, guests...)-answered)
+		l.Reading(guests[answered].key)()
+	}
 }
 
 func TestNeitherLineShutsTheOtherOut(t *testing.T) {
