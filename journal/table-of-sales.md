@@ -52,12 +52,39 @@ We wanted the 10,000th payment to be as quick as the 500th. Finding entries in t
 
 We also wanted fewer lines, and have a third more. About 1,400 are the ordered store, and about 600 the upgrade. The window, salvage, `device move`, names and searching beyond the window are new too. The rules for receipts and bills did not shrink, since every case is still held.
 
+## A second pass
+
+All of these ran on three cores of a busy machine, at ab03683f.
+
+**Paying with a long log.** The record now keeps the heads of the log's marks, so opening hashes only the entries since the last compaction. A tail is encoded without a list of its entries. Stretches are sealed on every core, and a receipt is encoded into a buffer of the right size.
+The table has medians of 41 runs of `tallyline pay REQUEST AMOUNT`, with the two builds taking turns. Each cell is about the 500th payment, and then about the 10,000th.
+
+| Change | Before | After |
+|---|---|---|
+| The heads and the tail | 33, 77 ms | 31, 62 ms |
+| All four, beside another job | 40, 84 ms | 35, 61 ms |
+| All four | 32, 68 ms | 29, 50 ms |
+
+The last two changes gained too little to tell from the noise. The target is still missed, because each such receipt seals 19 stretches afresh and is 445 KB of text.
+
+**Settling.** `Questions` and `Settle` decode every row into the same memory. In three alternating runs of `BenchmarkSettling`, planning took 4.7, 3.9 and 3.6 µs a receipt before, and 1.9, 1.7 and 3.1 after. Applying took 7.0, 4.4 and 5.6 before, and 3.3, 2.1 and 6.2 after. The step that did not change varied as much, so the gain is not proved. A sync also no longer verifies the three signatures on the device's own name card, which was not timed.
+
+**Upgrading a busy till.** The release's own code aged a till for 30 days, with some look-ups stubbed out to make that quicker: 600,000 lines, 56,000 kept receipts and 153 MB. Its folder was upgraded in 18 and 20 s, with 124 MB of memory, and then took 118 MB.
+Chromium took 82 s at its full speed, in one run. We did not time it slowed; a cheap phone would need several minutes, and would begin again if the wallet were closed. Natively, a third of the time goes to adding rows, and over a quarter to decoding the old JSON.
+
+**A migrated successor** does not wait for the lease of [435](bugs/435-lost-till-still-in-use.md). We considered exempting only payments from before the upgrade. But a lost device that never finds signal still runs the release, which has no lease, so the wait would buy no guarantee.
+
+**Lines.** We count every file but tests and test data in `device`, `client`, `member`, `web/internal/wallet`, `web/internal/vault`, `web/cmd/wallet` and `web/static/wallet`. That gives 16,758 at the release, 21,154 with the table, and 22,192 at ab03683f.
+[The exchange](one-exchange.md) added 164 of those, the record's stamps 88 and the changes above 58. A search for repeated runs of five lines found no shared logic, and one for functions that nothing calls found next to nothing. Going below the release would take giving up features, such as the ordered store, the upgrade or salvage.
+
+**Checks.** 2,750 stories and 28 markets passed, each from seed 4100001.
+
 ## What is left
 
 - Package `device` repeats the names of the table's states and codes as aliases.
 - `lab/story` and the markets use `Light` devices, which keep no statement. Only the random stories in `member` and the browser's storm cover the table with one.
 - Tests that forge receipts, stage a rush or script the nodes are still Go, in `client` and `device`. The rest are transcripts in `member/testdata`.
-- The pass after a loss is one transaction, and was not timed on a full table. Nor was the upgrade of a very busy till.
+- The pass after a loss is one transaction, and was not timed on a full table.
 - A receipt has one copy. Damage to that very row, or to its hand-in, leaves the sale to be paid when its payer syncs.
 - A table that cannot be opened for another reason than damage, such as its file's owner, fails a sync.
 - A shop's service will need an index by order of change, for events after a cursor.
