@@ -110,19 +110,31 @@ func (t *poll) best(preferred uint64) (best *protocol.Snapshot) {
 	return best
 }
 
+// mayImprove reports whether a node has offered a higher snapshot than the best.
+func (t *poll) mayImprove() bool {
+	best := t.best(0)
+	return slices.ContainsFunc(t.snapshots, func(s *protocol.Snapshot) bool { return best == nil || s.Outcome.Height > best.Outcome.Height })
+}
+
 // Offer returns a snapshot that f+1 nodes think worth its while for a node at a height, or nil. It prefers one that has been begun.
 func (p *Peers) Offer(ctx context.Context, roster *protocol.Roster, height, begun uint64) *protocol.Snapshot {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	votes, heard := poll{roster: roster}, 0
+	votes, heard, enough, last := poll{roster: roster}, 0, 2*roster.Committee().F(), time.AfterFunc(fetchTimeout, cancel)
+	defer last.Stop()
 	for from, reply := range p.askAll(ctx, &p.offerExtensions, TopicOffer, height) {
 		if err := votes.hear(from, reply); err != nil {
 			p.blame(from, err)
 		}
-		// Liars may answer first, with nothing or with an older one, so the others get a moment more.
-		if heard++; votes.best(begun) != nil || heard >= 2*roster.Committee().F() && len(votes.snapshots) == 0 {
-			defer time.AfterFunc(hedgeAfter, cancel).Stop()
+		// Liars may answer first, with nothing or with an older one. So the rest get a moment more, or their full time if a newer one lacks votes.
+		if heard++; heard >= enough && !votes.mayImprove() {
+			last.Reset(hedgeAfter)
+		} else {
+			last.Stop()
 		}
+	}
+	if heard >= enough { // Silent liars must not lengthen the next wait.
+		p.offerExtensions.Store(0)
 	}
 	return votes.best(begun)
 }

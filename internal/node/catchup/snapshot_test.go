@@ -59,7 +59,7 @@ func TestTwoLiarsCanNeitherForgeAnOfferNorHideOne(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				members := behindAThinLine(t, 50e6)
 				for i := 1; i < 7; i++ {
-					answer := replyAfter(time.Duration(i)*100*time.Millisecond, older.vote(i), newer.vote(i))
+					answer := replyAfter(time.Duration(i)*time.Second, older.vote(i), newer.vote(i))
 					if i == 1 {
 						answer = replyAfter(0, older.vote(i), foreign.vote(i))
 					} else if i >= 5 {

@@ -89,8 +89,10 @@ func (r *Rejoiner) FetchUpTo(ctx context.Context, news catchup.News) error {
 	}
 	var offer *protocol.Snapshot
 	wait := blocksFirst
-	if r.wantsSnapshotAtOnce() {
+	if r.Replica.Height() == 0 || r.EagerSnapshots { // Any other node fetches blocks while it asks, so liars cannot hold it up.
 		offer, wait = r.offer(ctx), offerEvery
+	} else if r.wantsSnapshotAtOnce() {
+		wait = 0
 	}
 	for {
 		if offer != nil {
