@@ -113,6 +113,13 @@ groups:
         annotations:
           summary: The node met a damaged block and is mending it from its peers. The disk may be dying.
 
+      - alert: HistoryStuck
+        expr: tallyline_lacking_blocks > 0 and changes(tallyline_lacking_blocks[10m]) == 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: The node started from a snapshot, and no more of its history is coming.
+
       - alert: MirrorBehind
         expr: tallyline_mirror_lag_seconds > 60
         for: 2m

@@ -239,6 +239,19 @@ tests:
             exp_annotations:
               summary: The disk is nine-tenths full, or will be full in two weeks. The node stops when it is.
 
+  - name: history comes for half an hour, and then stops
+    interval: 1m
+    input_series:
+      - {series: 'tallyline_lacking_blocks', values: '1000-10x30 700x30'}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: HistoryStuck, exp_alerts: []}
+      - eval_time: 55m
+        alertname: HistoryStuck
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: The node started from a snapshot, and no more of its history is coming.
+
   - name: one damaged block
     interval: 1m
     input_series:
