@@ -76,7 +76,7 @@ func (s *state) walk(st *stream) {
 	walkSparse(st, &s.balances, s.vacantAccounts, s.hasAccountRow, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
 	walkSparse(st, &s.accountNames, s.vacantAccounts, s.hasAccountRow, walkText)
 	walkSparse(st, &s.devices, s.vacantDevices, s.hasDeviceRow, (*device).walk)
-	walkSparse(st, &s.deviceNames, s.vacantDevices, s.hasDeviceRow, walkText)
+	walkSparse(st, &s.deviceNames, s.vacantDevices, func(row protocol.DeviceID) bool { return *s.deviceNames.at(row) != "" }, walkText)
 	walkList(st, &s.undated, func(id *protocol.DeviceID, c *codec.Codec) { codec.Signed(c, id) })
 	walkTable(st, &s.recent, (*spendSlot).walk)
 	walkTable(st, &s.waitingHeads, func(heads *[]waitingHead, _ *codec.Codec) {
@@ -172,7 +172,7 @@ func (o *doneOrder) walk(c *codec.Codec) {
 func (s *state) linksHold() bool {
 	ok := len(s.bylaws) == int(s.epoch)+1 && len(s.epochIDs) == len(s.bylaws) && s.rolls.len > 0 &&
 		s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
-		s.devices.len > 0 && s.deviceNames.len == s.devices.len
+		s.devices.len > 0 && s.deviceNames.len == nameRowsFor(s.devices.len)
 	for _, a := range s.accounts.stored {
 		ok = ok && a.newest < s.devices.len
 	}
@@ -196,7 +196,7 @@ func walkText(s *string, c *codec.Codec) { codec.Blob(c, s) }
 
 const (
 	streamBuffer = 256 << 10
-	maxRowBytes  = 4 << 10 // far more than any row takes, not counting a list within it
+	maxRowBytes  = 2 * namesTogether * protocol.MaxLongNameBytes // far more than any row takes, not counting a list within it
 )
 
 // A stream moves a checkpoint through the codec a buffer at a time, so that it is never all in memory.

@@ -148,6 +148,15 @@ func TestACheckpointOfManyBuffersIsReadBackAsItWasWritten(t *testing.T) {
 	for i := range 20_000 {
 		l.addAccount(account{recovery: protocol.PublicKey{byte(i)}, advanceCap: protocol.Amount(i)}, strings.Repeat("n", i%protocol.MaxNameBytes))
 	}
+	longest := func(id protocol.DeviceID) string {
+		return strings.Repeat(string('a'+rune(id%26)), protocol.MaxLongNameBytes*min(int(id%50), 1))
+	}
+	for id := l.devices.len; id < 2000; id++ {
+		l.addDevice(device{}, longest(id))
+	}
+	for restored, id := fixture.Must(restoreState(l)), protocol.DeviceID(2); id < 2000; id++ {
+		require.Equal(t, longest(id), restored.deviceName(id))
+	}
 	l.waitingHeads.add(slices.Repeat([]waitingHead{{1}}, maxWaiting))
 	var written, again bytes.Buffer
 	fixture.Must(l.Snapshot().WriteTo(&written))

@@ -119,3 +119,27 @@ func rowsOf(v *protocol.AccountView) int {
 	}
 	return rows
 }
+
+// namesTogether is how many devices' names share one string, with a zero byte between them.
+// A string for each was most of what the garbage collector had to follow.
+const namesTogether = 16
+
+func nameRowsFor(devices protocol.DeviceID) protocol.DeviceID {
+	return (devices + namesTogether - 1) / namesTogether
+}
+
+func (s *state) deviceName(id protocol.DeviceID) (name string) {
+	rest := *s.deviceNames.at(id / namesTogether)
+	for range id%namesTogether + 1 {
+		name, rest, _ = strings.Cut(rest, "\x00")
+	}
+	return name
+}
+
+func (s *state) nameDevice(id protocol.DeviceID, name string) {
+	s.deviceNames.skipTo(nameRowsFor(id + 1))
+	row, names := s.deviceNames.edit(id/namesTogether), [namesTogether]string{}
+	copy(names[:], strings.Split(*row, "\x00"))
+	names[id%namesTogether] = name
+	*row = strings.Join(names[:], "\x00")
+}

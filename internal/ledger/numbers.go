@@ -49,7 +49,7 @@ func (s *state) skipLostNumbers() {
 	s.balances.skipTo(s.ceilings.accounts)
 	s.accountNames.skipTo(s.ceilings.accounts)
 	s.vacantDevices += s.devices.skipTo(s.ceilings.devices)
-	s.deviceNames.skipTo(s.ceilings.devices)
+	s.deviceNames.skipTo(nameRowsFor(s.ceilings.devices))
 }
 
 // isVacant reports whether the row is no account's. Every account has an origin, even the reserve.
@@ -110,7 +110,8 @@ func (l *Ledger) regainDevice(a allowedAction) protocol.Result {
 	for *link > a.Device { // The list is in order of number.
 		link = &l.editDevice(*link).older
 	}
-	*l.editDevice(a.Device), *l.deviceNames.edit(a.Device) = newDevice(a.Account, a.Key, *link), a.Name
+	*l.editDevice(a.Device) = newDevice(a.Account, a.Key, *link)
+	l.nameDevice(a.Device, a.Name)
 	*link, l.editDevice(a.Device).receiveOnly = a.Device, a.ReceiveOnly
 	l.vacantDevices--
 	return protocol.Result{Account: a.Account, Device: a.Device}
