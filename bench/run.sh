@@ -53,4 +53,14 @@ bench one-vendor burst-one-vendor --time-scale 0.1
 bench uneven uneven-devices
 bench stranded stranded
 bench no-reserve stranded --reserve 0
+# Far nodes, slow disks and liars, at the burst's rate. Each fault lasts until the last sync is due.
+fault() { printf '{"do": ["%s"], "at": 0, %s}' "$(echo "$1" | sed 's/+/", "/g')" "$2"; }
+bench far-apart burst-rate --node-rtt 300ms --fault "$(fault kill '"nodes": [5, 6]')"
+bench one-far burst-rate --node-rtt 300ms --far-nodes 4 --fault "$(fault kill '"nodes": [5, 6]')"
+bench slow-disks burst-rate --node-rtt 30ms --fault "$(fault slow-disk '"by": 0.3')"
+bench slowest-disks burst-rate --scale 0.06 --time-scale 3 --node-rtt 30ms --fault "$(fault slow-disk '"by": 2')"
+for lies in lie-yes lie-split lie-junk lie-slow lie-hoard lie-flood lie-withhold lie-greedy lie-rubbish lie-empty lie-flood+lie-withhold+lie-greedy; do
+	case $wanted in *" two-liars "*) wanted="$wanted$lies " ;; esac
+	bench "$lies" burst-rate --node-rtt 30ms --node-mbit 100 --node-cores 2 --fault "$(fault "$lies" '"nodes": [5, 6]')"
+done
 exit $status

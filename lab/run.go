@@ -35,10 +35,12 @@ type Options struct {
 	Levy protocol.Levy
 	// Self is the path of tallyline-lab, and NodeBinary of tallyline-node.
 	Self, NodeBinary string
-	// NodeRTT, NodeMbits, Levy, Processes, RealReceipts and Keep are off by default. Their flags
+	// NodeRTT, FarNodes, NodeMbits, Levy, Processes, RealReceipts and Keep are off by default. Their flags
 	// in cmd/tallyline-lab say what each gains, why it is off and when to turn it on.
 	NodeRTT   time.Duration
+	FarNodes  []int
 	NodeMbits float64
+	NodeCores uint // 0 chooses
 	// Workers is how many processes share the devices; 0 chooses. With
 	// Processes, each device that acts after time 0 has a process and files of its own.
 	Workers   int
@@ -106,7 +108,8 @@ func (t *trial) tidy(ctx context.Context, err error) error {
 func (t *trial) start(ctx context.Context) (err error) {
 	t.Log.Info("starting the committee", "nodes", t.Plan.Nodes, "dir", t.dir)
 	t.rig, err = rig.Start(ctx, rig.Spec{
-		Dir: t.dir, Plan: t.Plan, NodeBinary: t.NodeBinary, NodeRTT: t.NodeRTT, NodeMbits: t.NodeMbits, Log: t.Log,
+		Dir: t.dir, Plan: t.Plan, NodeBinary: t.NodeBinary, Log: t.Log,
+		NodeRTT: t.NodeRTT, FarNodes: t.FarNodes, NodeMbits: t.NodeMbits, NodeCores: t.NodeCores,
 		LiarCommand: []string{t.Self, "liar"}, AbuserCommand: []string{t.Self, "abuser"},
 	})
 	if err == nil {
@@ -144,12 +147,13 @@ func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
 	if err != nil {
 		return nil, t.explain(err)
 	}
-	played, nodes := time.Now(), t.rig.Usage()
+	played, nodes, carried := time.Now(), t.rig.Usage(), t.rig.Carried()
 
 	if r, err = t.judge(ctx, zero); err != nil {
 		return nil, t.explain(err)
 	}
 	r.SetNodes(nodes, measureFloor())
+	r.SetCarried(carried)
 	r.Faults = evidence()
 	r.Seconds = report.Phases{SetUp: report.Round(zero.Sub(began)), Timed: report.Round(played.Sub(zero)), Check: report.Round(time.Since(played))}
 	return r, nil

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -84,11 +85,13 @@ type machineFlags struct {
 func (f *machineFlags) addTo(cmd *cobra.Command) {
 	flags, o := cmd.Flags(), &f.options
 	flags.IntVar(&f.nodes, "nodes", 7, "the size of the committee: 3f+1")
-	// --node-rtt and --node-mbit show what distance and thin lines cost; they gain no speed. They are
+	// --node-rtt, --far-nodes and --node-mbit show what distance and thin lines cost; they gain no speed. They are
 	// off so that a run measures the nodes alone. Set them before judging a real network: a cap of 50
 	// Mbit/s once showed that one liar could stop all ordering (journal/thin-links.md).
 	flags.DurationVar(&o.NodeRTT, "node-rtt", 0, "add this much to each round trip between nodes")
+	flags.IntSliceVar(&o.FarNodes, "far-nodes", nil, "add --node-rtt only to the links of these nodes")
 	flags.Float64Var(&o.NodeMbits, "node-mbit", 0, "cap what each node sends to the others, in Mbit/s")
+	flags.UintVar(&o.NodeCores, "node-cores", 0, "how many cores each node may use at once (default: a seventh of this machine's, and at least 2)")
 	flags.StringVar(&o.NodeBinary, "node-binary", "", "the tallyline-node to test (default: the one beside this program, or on the PATH)")
 	flags.StringVar(&o.Dir, "dir", "", "where to make the run's folder (default: the temporary folder)")
 	// --keep leaves the nodes' disks and the record to be examined. It is off so that good runs do not fill the disk.
@@ -99,6 +102,9 @@ func (f *machineFlags) addTo(cmd *cobra.Command) {
 // resolve finds the programs.
 func (f *machineFlags) resolve() (o lab.Options, err error) {
 	o = f.options
+	if slices.ContainsFunc(o.FarNodes, func(node int) bool { return node < 0 || node >= f.nodes || o.NodeRTT <= 0 }) {
+		return o, cli.Usagef("--far-nodes takes numbers from 0 to %d, and needs --node-rtt", f.nodes-1)
+	}
 	if o.Self, err = os.Executable(); err != nil {
 		return o, err
 	}

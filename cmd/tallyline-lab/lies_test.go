@@ -45,3 +45,14 @@ func TestLong_StalledUploadsKeepNoSyncOut(t *testing.T) {
 	}
 	expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
 }
+
+func TestLong_SlowDisksAndAFarNodeCostTimeButNoPromise(t *testing.T) {
+	takeTurn(t)
+	var r report.Report
+	call(t, 0, &r, "run", "testdata/trade.json", "--node-rtt", "300ms", "--far-nodes", "6", "--node-cores", "2",
+		"--fault", `{"do": ["slow-disk"], "at": 0, "by": 0.1}`)
+	if r.Faults[0].Evidence["slow_fsyncs"] == 0 || r.Wait.P50 < 300 || r.Cost.PeerBytesPerSync == 0 {
+		t.Errorf("the faults did not show: %v, waits of %+v, %+v", r.Faults[0].Evidence, r.Wait, r.Cost)
+	}
+	expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
+}

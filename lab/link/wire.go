@@ -19,6 +19,7 @@ type Wire struct {
 	ctx       context.Context
 	stop      context.CancelFunc
 	stalls    atomic.Int64
+	carried   atomic.Int64
 
 	mu     sync.Mutex
 	mended chan struct{} // nil unless the wire is cut
@@ -43,6 +44,9 @@ func (w *Wire) Address() string { return w.listener.Addr().String() }
 
 // Stalls counts the times that traffic came up against a cut.
 func (w *Wire) Stalls() int64 { return w.stalls.Load() }
+
+// Carried counts the bytes that have crossed, either way.
+func (w *Wire) Carried() int64 { return w.carried.Load() }
 
 // SetCut cuts or mends the wire.
 func (w *Wire) SetCut(cut bool) {
@@ -114,6 +118,7 @@ func (w *Wire) carry(to io.Writer, from io.Reader) {
 		if !w.passable() {
 			return
 		}
+		w.carried.Add(int64(n))
 		if _, failed := to.Write(buf[:n]); failed != nil || err != nil {
 			return
 		}

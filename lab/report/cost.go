@@ -13,6 +13,8 @@ type Cost struct {
 	Floor        float64 `json:"floor_ns_per_spend"`
 	TimesFloor   float64 `json:"times_floor"`
 	DiskPerSpend float64 `json:"disk_bytes_per_spend"`
+	// PeerBytesPerSync is what all nodes sent each other. It is known only if the lab carried their links.
+	PeerBytesPerSync float64 `json:"peer_bytes_per_sync,omitempty"`
 }
 
 // SetNodes adds what the nodes used, and sets it against floor, the least CPU that a spend could take.
@@ -37,6 +39,13 @@ func (r *Report) SetNodes(nodes []Node, floor time.Duration) {
 	r.Cost = &Cost{
 		CPUPerSync: cpu * 1e6 / float64(len(r.waits)), CPUPerSpend: cpu * 1e9 / spends,
 		Floor: float64(floor), TimesFloor: cpu * 1e9 / spends / float64(floor), DiskPerSpend: disk / float64(max(r.Spends.Confirmed, 1)),
+	}
+}
+
+// SetCarried adds the bytes that passed between nodes. It comes after SetNodes.
+func (r *Report) SetCarried(bytes int64) {
+	if r.Cost != nil {
+		r.Cost.PeerBytesPerSync = float64(bytes) / float64(len(r.waits))
 	}
 }
 

@@ -113,6 +113,9 @@ func (r *Report) costLines() (lines []string) {
 	if c := r.Cost; c != nil {
 		lines = append(lines, fmt.Sprintf("A node's mean cost: %.0f µs of CPU a sync; %.0f ns a spend, %.1f times the floor of %.0f ns; %.1f bytes of disk a spend",
 			c.CPUPerSync, c.CPUPerSpend, c.TimesFloor, c.Floor, c.DiskPerSpend))
+		if c.PeerBytesPerSync > 0 {
+			lines = append(lines, fmt.Sprintf("Between all nodes: %.0f bytes a sync", c.PeerBytesPerSync))
+		}
 	}
 	if l := r.Load; l.Alone > 0 {
 		show := func(s Spread) string {

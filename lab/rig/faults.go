@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -112,7 +113,7 @@ func (r *Rig) applyFaults() error {
 		wire.SetCut(r.parted(wire.from, wire.to))
 	}
 	return r.each(r.seats, func(s *seat) error {
-		if err := s.setLies(r.lies(s.number)); err != nil || r.under(s.number, keepsDown) {
+		if err := errors.Join(s.setLies(r.lies(s.number)), s.setDiskDelay(r.diskDelay(s.number))); err != nil || r.under(s.number, keepsDown) {
 			return err
 		}
 		if err := s.start(); err != nil {
@@ -149,6 +150,15 @@ func (r *Rig) lies(node int) (lies []string) {
 	}
 	slices.Sort(lies)
 	return slices.Compact(lies)
+}
+
+func (r *Rig) diskDelay(node int) (longest time.Duration) {
+	for _, f := range r.active {
+		if hits(f, node, is(workload.SlowDisk)) {
+			longest = max(longest, f.By)
+		}
+	}
+	return longest
 }
 
 // justBefore waits until t, and spends the last moments on a look at the

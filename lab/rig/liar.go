@@ -8,17 +8,23 @@ import (
 	"slices"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/testkit/slowdisk"
 	"ferrowmere.coop/tallyline/lab/workload"
 )
 
-// The rig and a lying node talk through two files in the node's folder, so a
+// The rig and a lying node talk through files in the node's folder, so a
 // liar that is killed and started again takes up its lies where it left off.
 const (
 	ordersFile = "lies.json"      // which lies to tell now
 	countsFile = "lies-sent.json" // how many of each kind were told
+	delayFile  = "slow-disk.json" // what to add to each fsync now
 	pollEvery  = 20 * time.Millisecond
 )
+
+// slowFsyncs is counted beside the lies.
+const slowFsyncs = "slow_fsyncs"
 
 // A Liar is a node that lies when told to.
 type Liar interface {
@@ -28,7 +34,10 @@ type Liar interface {
 }
 
 // ServeLiar runs the liar whose folder is dir, under the orders of the rig that started it.
+// It replaces the whole process's file system with one that the rig can slow.
 func ServeLiar(ctx context.Context, dir string, liar Liar) error {
+	slow := slowdisk.Wrap(disk.OS)
+	disk.OS = slow
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
@@ -38,14 +47,24 @@ func ServeLiar(ctx context.Context, dir string, liar Liar) error {
 				telling = lies
 				liar.Set(lies)
 			}
-			_ = writeJSON(filepath.Join(dir, countsFile), liar.Counts()) // the report will show that none were told
+			var delay time.Duration
+			if readJSON(filepath.Join(dir, delayFile), &delay) == nil {
+				slow.SetDelay(delay)
+			}
+			counts := liar.Counts()
+			counts[slowFsyncs] = uint64(slow.Delayed())
+			_ = writeJSON(filepath.Join(dir, countsFile), counts) // the report will show that none were told
 		}
 	}()
 	return liar.Run(ctx)
 }
 
 // castLiars has each node that will lie run as a liar from the start, knowing its accomplices.
+// One whose disk will be slow runs the same program, which is honest unless it is told to lie.
 func (r *Rig) castLiars() {
+	for _, s := range r.subjectTo(is(workload.SlowDisk)) {
+		s.node.Command = r.spec.LiarCommand
+	}
 	liars := r.subjectTo(workload.Action.IsLie)
 	for _, s := range liars {
 		s.node.Command = slices.Clone(r.spec.LiarCommand)
@@ -64,6 +83,15 @@ func (s *seat) setLies(lies []string) error {
 	s.lies = lies
 	node, _ := s.holder()
 	return writeJSON(filepath.Join(node.Dir, ordersFile), lies)
+}
+
+func (s *seat) setDiskDelay(delay time.Duration) error {
+	if delay == s.diskDelay {
+		return nil
+	}
+	s.diskDelay = delay
+	node, _ := s.holder()
+	return writeJSON(filepath.Join(node.Dir, delayFile), delay)
 }
 
 func (s *seat) liesSent() (counts map[string]int64) {

@@ -34,8 +34,12 @@ type Spec struct {
 	// NodeRTT is added to each round trip between nodes.
 	// It and NodeMbits are off by default: see their flags in cmd/tallyline-lab, and journal/thin-links.md.
 	NodeRTT time.Duration
+	// FarNodes, if there are any, are the only nodes whose links have NodeRTT.
+	FarNodes []int
 	// NodeMbits, if not zero, caps what each node sends to the others.
 	NodeMbits float64
+	// NodeCores, if not zero, is each node's GOMAXPROCS.
+	NodeCores uint
 	Log       *slog.Logger
 }
 
@@ -50,6 +54,8 @@ type Rig struct {
 	transport *dial.Transport
 	open      context.Context // ends at Close
 	shut      func()
+
+	carriedBefore int64 // by the wires, until time 0
 
 	mu     sync.Mutex
 	active []*workload.Fault
@@ -107,8 +113,14 @@ func (r *Rig) start(ctx context.Context) error {
 		return err
 	}
 	r.castLiars()
+	occupants = append(occupants, newcomers...)
+	for _, o := range occupants {
+		if r.spec.NodeCores > 0 {
+			o.node.Env = append(o.node.Env, fmt.Sprint("GOMAXPROCS=", r.spec.NodeCores))
+		}
+	}
 	if r.spec.NodeRTT > 0 || r.spec.NodeMbits > 0 || len(r.subjectTo(is(workload.Partition))) > 0 {
-		if err := r.layWires(append(occupants, newcomers...)); err != nil {
+		if err := r.layWires(occupants); err != nil {
 			return err
 		}
 	}
@@ -134,7 +146,11 @@ func (r *Rig) layWires(occupants []occupant) error {
 			if from.node == to.node {
 				continue
 			}
-			proxy, err := link.NewWire(to.card.Peer, r.spec.NodeRTT, uplinks[from.node], uplinks[to.node])
+			rtt := r.spec.NodeRTT
+			if far := r.spec.FarNodes; len(far) > 0 && !slices.Contains(far, from.seat) && !slices.Contains(far, to.seat) {
+				rtt = 0
+			}
+			proxy, err := link.NewWire(to.card.Peer, rtt, uplinks[from.node], uplinks[to.node])
 			if err != nil {
 				return err
 			}
@@ -216,7 +232,16 @@ func (r *Rig) Prepare() error {
 	if err := r.each(r.subjectTo(is(workload.OldDisk)), (*seat).keepDisk); err != nil {
 		return err
 	}
+	r.carriedBefore = r.Carried()
 	return r.each(r.seats, func(s *seat) error { s.resetUsage(); return nil })
+}
+
+// Carried is how many bytes have passed between nodes since Prepare, or 0 if they have no wires between them.
+func (r *Rig) Carried() (bytes int64) {
+	for _, wire := range r.wires {
+		bytes += wire.Carried()
+	}
+	return bytes - r.carriedBefore
 }
 
 // Usage says what each node has used since Prepare.

@@ -16,9 +16,10 @@ import (
 
 // A seat is one place in the committee, and the node that holds it.
 type seat struct {
-	number int
-	log    *slog.Logger
-	lies   []string // what it was last told to tell; guarded by the rig's lock
+	number    int
+	log       *slog.Logger
+	lies      []string      // what it was last told to tell; guarded by the rig's lock
+	diskDelay time.Duration // likewise
 
 	mu     sync.Mutex
 	node   *local.Node

@@ -78,12 +78,19 @@ func (w *witness) counters(ctx context.Context) map[string]int64 {
 			counts["sends_blocked"] += wire.Stalls()
 		}
 	}
+	if slices.Contains(w.fault.Do, workload.SlowDisk) {
+		for _, s := range w.seats() {
+			counts[slowFsyncs] += s.liesSent()[slowFsyncs]
+		}
+	}
 	if !slices.ContainsFunc(w.fault.Do, workload.Action.IsLie) {
 		return counts
 	}
 	for _, s := range w.seats() {
 		for kind, n := range s.liesSent() {
-			counts["lies_sent_"+kind] += n
+			if kind != slowFsyncs {
+				counts["lies_sent_"+kind] += n
+			}
 		}
 	}
 	var mu sync.Mutex

@@ -100,7 +100,11 @@ func (e *Event) UnmarshalJSON(data []byte) error {
 		return fmt.Errorf("an event: %w", err)
 	}
 	if len(e.Do) > 0 && e.OnNodes() {
-		if err := decode(data, nodeEventKeys, (*plain)(e)); err != nil {
+		keys := nodeEventKeys
+		if slices.Contains(e.Do, SlowDisk) {
+			keys = append([]string{"by"}, keys...)
+		}
+		if err := decode(data, keys, (*plain)(e)); err != nil {
 			return fmt.Errorf("a node event: %w", err)
 		}
 	}

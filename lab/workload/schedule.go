@@ -18,6 +18,7 @@ type Fault struct {
 	Do       []Action
 	Nodes    []int
 	From, To time.Duration // since time 0
+	By       time.Duration // what a slow disk adds to each fsync
 }
 
 // FirstRound is a device's first round of a timed event.
@@ -84,6 +85,9 @@ func (p *Plan) faults() (faults []Fault) {
 			f := Fault{Event: event, Do: e.Do, Nodes: p.nodesOf(e), From: from, To: forever}
 			if e.For != nil {
 				f.To = from + p.scaled(e.For.real(s.uniform()))
+			}
+			if e.By != nil {
+				f.By = seconds(e.By.Lo)
 			}
 			faults = append(faults, f)
 			from += p.scaled(e.Every.real(s.uniform()))

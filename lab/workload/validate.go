@@ -63,6 +63,8 @@ func (w *Workload) validateEvent(e *Event, nodes int) error {
 		return errors.New("unopened must be from 0 to 1")
 	case slices.Contains(e.Do, WrongClock) && e.By == nil:
 		return errors.New(`wrong-clock needs "by"`)
+	case slices.Contains(e.Do, SlowDisk) && (e.By == nil || e.By.Lo != e.By.Hi || e.By.Lo <= 0 || e.By.Lo > 60):
+		return errors.New(`slow-disk needs a constant "by", above 0 and at most 60`)
 	case (slices.Contains(e.Do, Spend) || slices.Contains(e.Do, Pay)) && e.To != nil && w.accountsIn(e.To) == 0:
 		return fmt.Errorf("there is no account to pay in %q", e.To)
 	}

@@ -101,6 +101,7 @@ const (
 	FlippedBit Action = "flipped-bit"
 	Restart    Action = "restart"
 	Replace    Action = "replace"
+	SlowDisk   Action = "slow-disk"
 
 	LieFlood    Action = "lie-flood"
 	LieRubbish  Action = "lie-rubbish"
@@ -119,7 +120,7 @@ var (
 	deviceActions = []Action{Spend, Pay, Sync, Surrender, Replay, Crash, Restore, Lose, WrongClock, RightClock}
 	lies          = []Action{LieYes, LieSplit, LieJunk, LieSlow, LieHoard, LieFlood, LieRubbish, LieEmpty, LieGreedy, LieWithhold}
 	abuses        = []Action{ForgedSyncs, LoopingDevice, EndlessReplays, SlowConnections, StalledUploads}
-	extraFaults   = append([]Action{OldDisk, TornTail, FlippedBit, Restart, Replace, LieFlood, LieRubbish, LieEmpty, LieGreedy, LieWithhold}, abuses...)
+	extraFaults   = append([]Action{OldDisk, TornTail, FlippedBit, Restart, Replace, SlowDisk, LieFlood, LieRubbish, LieEmpty, LieGreedy, LieWithhold}, abuses...)
 	nodeActions   = slices.Concat([]Action{Kill, Wipe, Pause, Partition, Recover, LieYes, LieSplit, LieJunk, LieSlow, LieHoard}, extraFaults)
 )
 
