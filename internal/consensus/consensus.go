@@ -20,6 +20,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/comet"
 	"ferrowmere.coop/tallyline/internal/consensus/mempool"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/tempo"
 )
 
 var (
@@ -56,6 +57,8 @@ type Config struct {
 	Mesh      *peer.Mesh    // must know all of Chain.Nodes
 	Log       *slog.Logger
 	Parts     Parts
+	// Tempo is given the engine's measures, and sets its timeouts. It may be nil, or outlast the engine.
+	Tempo *tempo.Meter
 
 	// BeforePruning, if set, must make durable whatever Release has relied on, such as the certificate. A power
 	// cut could otherwise leave blocks that a lagging peer can get from neither the block log nor the archive.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
 	"ferrowmere.coop/tallyline/internal/consensus/comet"
@@ -18,6 +19,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/tempo"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -37,6 +39,7 @@ func New(config Config) *Engine {
 	if config.BeforePruning == nil {
 		config.BeforePruning = func() error { return nil }
 	}
+	config.Tempo = cmp.Or(config.Tempo, new(tempo.Meter))
 	config.Parts.Disk, config.Parts.LogLimits = cmp.Or(config.Parts.Disk, disk.OS), cmp.Or(config.Parts.LogLimits, blocklog.DefaultLimits)
 	return &Engine{config: config, outbox: mempool.NewOutbox()}
 }
@@ -113,17 +116,18 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 	}
 	defer r.blocks.Close()
 	r.mempool = mempool.New(mempool.Config{
-		Mesh: r.Mesh, Nodes: r.Chain.Nodes, Self: r.Mesh.Self(), Log: r.blocks, Outbox: e.outbox,
+		Mesh: r.Mesh, Nodes: r.Chain.Nodes, Self: r.Mesh.Self(), Log: r.blocks, Outbox: e.outbox, Tempo: r.Tempo,
 		DiskFailed: func(err error) { fail(comet.DiskFailed(err)) },
 	})
 	r.clueless.Store(r.hasForgotten(remembered))
 	// Peers are answered from now on: after a restart of all nodes, each waits for the others' reports.
 	defer r.mempool.Serve(ReportTopic, r.answer)()
 	r.workers.Go(func() { fail(r.deliverAll(ctx, deliver)) })
+	r.workers.Go(func() { r.followTrips(ctx) })
 
 	config := comet.Config{
 		Dir: r.Dir, Key: r.Key, Chain: r.Chain, Heartbeat: r.Heartbeat, Mesh: r.Mesh, Log: r.Log, Parts: r.Parts,
-		Equivocated: r.Equivocated, Misled: r.Misled, Caught: r.Caught, Pause: r.Pause,
+		Equivocated: r.Equivocated, Misled: r.Misled, Caught: r.Caught, Pause: r.Pause, Tempo: r.Tempo,
 		Blocks: r.blocks, Mempool: r.mempool, Witness: r.witness, Host: r, Fail: fail, Go: r.workers.Go,
 	}
 	if err = r.join(ctx, int64(after), remembered, &config); err == nil {
@@ -132,6 +136,13 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 	fail(err)
 	r.workers.Wait()
 	return cmp.Or(r.saveFirstBlock(), context.Cause(ctx))
+}
+
+// followTrips keeps the tempo up to date with the round trip to a quorum.
+func (r *run) followTrips(ctx context.Context) {
+	for ; ctx.Err() == nil; wake.Sleep(ctx, 250*time.Millisecond) {
+		r.Tempo.SetTrip(r.Mesh.QuorumTrip(r.Chain.Nodes))
+	}
 }
 
 // open reads the disk, and returns the node's last vote if it has one.

@@ -35,6 +35,7 @@ var errFraming = errors.New("the peer does not keep to the wire format")
 type nonce struct {
 	number uint32
 	flow   *flow
+	sent   time.Time
 }
 
 // carry moves messages over conn until the link ends.
@@ -111,6 +112,7 @@ func (l *Link) control(kind byte, number uint32) error {
 		select {
 		case m := <-l.nonces:
 			if m.flow.release(); m.number == number {
+				l.liveness.peer.trips.note(time.Since(m.sent))
 				return nil
 			}
 		default:
@@ -177,7 +179,7 @@ func (w *writer) reserve(s *flow) bool {
 	if inWindow {
 		var number [4]byte
 		rand.Read(number[:])
-		m := nonce{binary.BigEndian.Uint32(number[:]), s}
+		m := nonce{binary.BigEndian.Uint32(number[:]), s, time.Now()}
 		w.nonces <- m // It has room for every place that this link can hold.
 		w.frame(nonceFrame, m.number)
 	}

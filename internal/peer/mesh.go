@@ -282,6 +282,7 @@ func (m *Mesh) admit(conn *tls.Conn, from route, trip time.Duration) {
 // carry runs a link whose two ends have proved their keys.
 func (m *Mesh) carry(link *Link, conn *tls.Conn, trip time.Duration) {
 	link.liveness.trip = trip
+	link.liveness.peer.trips.note(trip)
 	count := func(change int) {
 		m.mu.Lock()
 		defer m.mu.Unlock()

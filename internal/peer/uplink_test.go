@@ -58,7 +58,7 @@ func TestAPeerCannotAcknowledgeWhatItHasNotRead(t *testing.T) {
 	for name, sent := range map[string][]uint32{"early": nil, "guessed": {7}} {
 		l := &Link{ctx: t.Context(), liveness: liveness{peer: new(peerLiveness)}, nonces: make(chan nonce, maxNonces)}
 		for _, number := range sent {
-			l.nonces <- nonce{number, &flow{window: make(chan bool, 1)}}
+			l.nonces <- nonce{number: number, flow: &flow{window: make(chan bool, 1)}}
 		}
 		if err := l.read(bytes.NewReader([]byte{echoFrame, 0, 0, 0, 8})); !errors.Is(err, errFraming) {
 			t.Errorf("an echo that was %s gave %v", name, err)

@@ -60,7 +60,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 // freshFor is how old a block's time may be for a proposer to put commands in it. A slow network needs longer between
 // two blocks, and so does a pause, but neither takes the voters beyond oldestTime.
 func (a *app) freshFor() time.Duration {
-	return min(2*(a.config.Heartbeat+a.pacer.extra(a.consensus.Round))+a.pacer.paused, oldestTime-staleSlack)
+	return min(2*(a.config.Heartbeat+a.pacer.extra(a.consensus.Round))+a.config.Tempo.Limits().Slack+a.pacer.paused, oldestTime-staleSlack)
 }
 
 // wary reports whether this node should assume, as it proposes, that some peer lacks each bundle. Byzantine nodes can
@@ -127,14 +127,15 @@ func (a *app) mayBack(names []bundle.Digest, proposer peer.ID, at time.Time) boo
 // keep failing, since it is judged from peers' announcements: Byzantine nodes can make those differ from node to node,
 // and a restart forgets them.
 func (a *app) await(names []bundle.Digest, proposer peer.ID, round int32) bool {
-	patience := a.pacer.patience(bundlePatience, round)
+	limits := a.config.Tempo.Limits()
+	patience := a.pacer.patience(limits.Bundles, round)
 	waiting, began := a.config.Mempool, time.Now()
 	if a.pacer.behind { // The round is over, and a liar could make it wait in each of those that it proposed in.
 		patience = 0
 	}
 	// What an honest peer holds is sure to come, and the next proposer would only name it again.
 	if !waiting.Gather(a.ctx, names, proposer, patience) &&
-		(patience == 0 || !waiting.Vouched(names) || !waiting.Gather(a.ctx, names, proposer, vouchedPatience)) {
+		(patience == 0 || !waiting.Vouched(names) || !waiting.Gather(a.ctx, names, proposer, limits.Vouched)) {
 		return false
 	}
 	for !a.pacer.stuck(round) {

@@ -12,6 +12,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/signer"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/tempo"
 )
 
 // Config is what a Voter needs.
@@ -23,6 +24,7 @@ type Config struct {
 	Mesh      *peer.Mesh
 	Log       *slog.Logger
 	Parts     Parts
+	Tempo     *tempo.Meter
 
 	// These may be nil; see consensus.Config.
 	Equivocated, Misled func(peer.ID)

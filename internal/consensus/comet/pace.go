@@ -11,30 +11,21 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus/signer"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/tempo"
 )
 
 const (
-	// These suit nodes up to 80 ms apart. A slower network needs more, and gets it: see pacer.extra.
-	proposalPatience = 300 * time.Millisecond
-	bundlePatience   = 400 * time.Millisecond
-	vouchedPatience  = 2 * time.Second // more, for bundles that f+1 peers hold
-	votePatience     = 50 * time.Millisecond
-	morePerRound     = 50 * time.Millisecond
+	// morePerRound is what the first failed round adds to the timeouts; see pacer.extra.
+	morePerRound = 50 * time.Millisecond
 	// maxBackoff makes 6 s, by when a link has dropped its message. Beyond it, timeouts grow only by morePerRound.
 	maxBackoff = 10
-
-	// A block costs every node some 30 signature checks and 8 flushes however little is in it.
-	minBlockInterval = 25 * time.Millisecond
-
-	lateAfter = 150 * time.Millisecond // a vote that comes this long after its height was decided
-	skipFor   = 10 * time.Second       // after a turn that a node wasted
 )
 
 // The pacer sets CometBFT's timeouts, round by round.
 //
-// Each round that fails makes them half as long again, so that in the end they suit any network. The next height keeps
-// as much of that growth as it seems to need. Otherwise every height would take so many rounds that its block's time
-// was stale, and no command could go in it.
+// They start from the node's tempo. Each round that fails makes them half as long again, so that in the end they suit any network.
+// The next height keeps as much of that growth as it seems to need. Otherwise every height would take so many rounds
+// that its block's time was stale, and no command could go in it.
 //
 // Nodes take turns to propose, so with fixed timeouts a dead or slow node would stall every lap of turns. A node
 // therefore skips a proposer whose votes are missing or late, that has just proposed nothing usable, or that it has
@@ -45,6 +36,7 @@ type pacer struct {
 	ring   []peer.ID               // in the order of their turns, from the chain's first height
 	first  int64
 	self   peer.ID
+	tempo  *tempo.Meter
 	caught func(peer.ID) bool   // may be nil
 	pause  func() time.Duration // likewise
 
@@ -55,6 +47,7 @@ type pacer struct {
 	closing    time.Duration // the wait that ends a round, unless this node is behind
 	setbacks   int           // heights that needed a second round, less those that did not; at most a lap
 	prevotedAt time.Time     // when this node last prevoted
+	choseAt    time.Time     // when it last began to sign a precommit, at this height
 
 	mu      sync.Mutex
 	backoff int         // steps of growth that a height starts with; only the consensus goroutine writes it
@@ -72,9 +65,9 @@ type decidedAt struct {
 
 func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration) *pacer {
 	c := config.DefaultConsensusConfig()
-	c.TimeoutPropose, c.TimeoutProposeDelta = proposalPatience, 0
-	c.TimeoutPrevote, c.TimeoutPrevoteDelta = votePatience, 0
-	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = votePatience, 0
+	c.TimeoutPropose, c.TimeoutProposeDelta = tempo.Least.Proposal, 0
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = tempo.Least.Vote, 0
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = tempo.Least.Vote, 0
 	c.TimeoutCommit = 0
 	// Empty blocks without a break would keep the ledger's time fresher, which was not measured. They are off since each
 	// costs about 35 KB of traffic (journal/idle-traffic.md). For a fresher time, shorten the heartbeat instead.
@@ -82,7 +75,7 @@ func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration
 	// Votes and proposals are pushed as they are signed; CometBFT's polling only mends what that misses.
 	c.PeerGossipSleepDuration, c.PeerQueryMaj23SleepDuration = 40*time.Millisecond, 200*time.Millisecond
 	return &pacer{
-		timing: c, ring: ring, first: first, self: self, closing: votePatience,
+		timing: c, ring: ring, first: first, self: self, closing: tempo.Least.Vote, tempo: new(tempo.Meter),
 		prompt: map[peer.ID]int64{}, skipped: map[peer.ID]time.Time{},
 	}
 }
@@ -90,10 +83,10 @@ func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration
 // fitTo sets the first timeouts from the time that a call on a new link took, which is three round trips. Otherwise a
 // slow network would waste ten rounds at each start, handover and recovery.
 func (p *pacer) fitTo(call time.Duration) {
-	for p.backoff < maxBackoff && proposalPatience+p.extra(0) < call/2 {
+	for p.backoff < maxBackoff && p.tempo.Limits().Proposal+p.extra(0) < call/2 {
 		p.backoff++
 	}
-	p.timing.TimeoutPropose = proposalPatience + p.extra(0)
+	p.timing.TimeoutPropose = p.tempo.Limits().Proposal + p.extra(0)
 }
 
 func (p *pacer) proposer(height int64, round int32) peer.ID {
@@ -110,7 +103,7 @@ func (p *pacer) heard(from peer.ID, height int64) {
 }
 
 func (p *pacer) age() {
-	for len(p.recent) > 0 && time.Since(p.recent[0].time) > lateAfter+p.extra(0) {
+	for len(p.recent) > 0 && time.Since(p.recent[0].time) > p.tempo.Limits().Late+p.extra(0) {
 		p.overdue, p.recent = p.recent[0].height, p.recent[1:]
 	}
 }
@@ -118,7 +111,11 @@ func (p *pacer) age() {
 // decided sets the pause before the next height, and the wait for its first proposal.
 func (p *pacer) decided(height int64, round int32) {
 	now := time.Now()
-	p.timing.TimeoutCommit = min(max(minBlockInterval-now.Sub(p.began), 0), minBlockInterval)
+	if !p.choseAt.IsZero() {
+		p.tempo.Stepped(now.Sub(p.choseAt))
+	}
+	interval := p.tempo.Limits().Block
+	p.timing.TimeoutCommit = min(max(interval-now.Sub(p.began), 0), interval)
 	if p.pause != nil {
 		p.paused = p.pause()
 		p.timing.TimeoutCommit += p.paused
@@ -129,7 +126,7 @@ func (p *pacer) decided(height int64, round int32) {
 	p.backoff = p.backoffAfter(int(round))
 	p.setbacks = min(max(p.setbacks+stepAfter(int(round)), 0), len(p.ring))
 	p.mu.Unlock()
-	p.prevotedAt = time.Time{}
+	p.prevotedAt, p.choseAt = time.Time{}, time.Time{}
 	p.expect(height+1, 0)
 }
 
@@ -150,7 +147,7 @@ func (p *pacer) stuck(round int32) bool { return p.setbacks+int(round) >= len(p.
 // but keeps this height's growth as far as the time from prevote to decision shows it to be needed.
 func (p *pacer) backoffAfter(round int) int {
 	needed := 0
-	for !p.prevotedAt.IsZero() && needed < min(p.backoff+round, maxBackoff) && proposalPatience+growth(needed) < 2*time.Since(p.prevotedAt) {
+	for !p.prevotedAt.IsZero() && needed < min(p.backoff+round, maxBackoff) && p.tempo.Limits().Proposal+growth(needed) < 2*time.Since(p.prevotedAt) {
 		needed++
 	}
 	return min(max(needed, p.backoff+stepAfter(round)), maxBackoff)
@@ -175,16 +172,16 @@ func (p *pacer) sinceDecided() time.Duration {
 func (p *pacer) voted(b signer.Ballot) {
 	height, round := b.At.Height, b.At.Round
 	if b.At.Step == signer.Precommit {
-		// This wait ends the round, so it leaves out the backoff, which differs from node to node.
+		// This wait ends the round, so it leaves out the tempo and the backoff, which differ from node to node.
 		// A proposer that waited longer than the others would miss its turn.
-		if p.closing = votePatience + growth(int(round)); p.skipping {
+		if p.closing = tempo.Least.Vote + growth(int(round)); p.skipping {
 			p.closing = 0
 		}
 		p.keepUp(p.behind)
 		p.expect(height, round+1)
 		return
 	}
-	p.prevotedAt, p.timing.TimeoutPrevote = time.Now(), votePatience+p.extra(round)
+	p.prevotedAt, p.timing.TimeoutPrevote = time.Now(), p.tempo.Limits().Vote+p.extra(round)
 	if b.Block == (signer.Choice{}) && !p.skipping && !p.behind {
 		p.skip(p.proposer(height, round))
 	}
@@ -201,12 +198,12 @@ func (p *pacer) keepUp(behind bool) {
 func (p *pacer) skip(id peer.ID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.skipped[id] = time.Now().Add(skipFor)
+	p.skipped[id] = time.Now().Add(p.tempo.Limits().Skip)
 }
 
 func (p *pacer) expect(height int64, round int32) {
 	p.skipping = int(round) < len(p.ring) && slices.Contains(p.laggards(), p.proposer(height, round))
-	p.timing.TimeoutPropose = p.patience(proposalPatience, round)
+	p.timing.TimeoutPropose = p.patience(p.tempo.Limits().Proposal, round)
 }
 
 // patience is how long to wait for something in the current round.

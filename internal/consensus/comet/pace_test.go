@@ -10,7 +10,10 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus/signer"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/tempo"
 )
+
+var proposalPatience, votePatience, lateAfter = tempo.Least.Proposal, tempo.Least.Vote, tempo.Least.Late
 
 func TestOnlySilentProposersAreSkippedAndNeverMoreThanF(t *testing.T) {
 	ring := []peer.ID{{0}, {1}, {2}, {3}, {4}, {5}, {6}}

@@ -94,8 +94,8 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 		v.ahead[id] = wake.NewSignal()
 	}
 	v.pacer = newPacer(proposerRing(v.genesis), v.genesis.InitialHeight, v.Mesh.Self(), v.Heartbeat)
+	v.pacer.tempo, v.pacer.caught, v.pacer.pause = v.Tempo, v.Caught, v.Pause
 	v.pacer.fitTo(v.FirstCall)
-	v.pacer.caught, v.pacer.pause = v.Caught, v.Pause
 
 	current := v.genesis.Copy()
 	if last := latestDecision(v.Blocks); last != nil {
@@ -166,6 +166,9 @@ func (v *Voter) ownVote(height int64) *types.Vote {
 func (v *Voter) beforeSigning(at signer.Position) error {
 	if !v.Parts.Stock {
 		reviewLock(v.consensus)
+	}
+	if at.Step == signer.Precommit {
+		v.pacer.choseAt = time.Now()
 	}
 	err := v.rounds.save(at, v.ownVote(at.Height))
 	if err != nil {

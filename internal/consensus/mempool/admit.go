@@ -10,11 +10,7 @@ import (
 // A device that is kept waiting asks other nodes too, and each of them would send its command to all the rest. On a
 // thin line those copies make the device wait longer still. So a node sends only as much as it can spread quickly, and
 // nothing that a peer has spread already. Other commands wait in the outbox.
-const (
-	// spreadWithin is how long a bundle may take to become available before the node sends fewer commands.
-	spreadWithin  = 250 * time.Millisecond
-	leastUnspread = 32 << 10
-)
+const leastUnspread = 32 << 10
 
 var commandSeed = maphash.MakeSeed()
 
@@ -42,7 +38,7 @@ func (p *lanes) room() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, e := range p.all[p.self].entries {
-		if !e.sent.IsZero() && time.Since(e.sent) > 2*spreadWithin {
+		if !e.sent.IsZero() && time.Since(e.sent) > 2*p.tempo.Limits().Spread {
 			return 0
 		}
 	}
@@ -55,8 +51,8 @@ func (p *lanes) spread(e *entry) {
 	if e.Lane != p.self || e.sent.IsZero() {
 		return
 	}
-	if took := time.Since(e.sent); took > spreadWithin {
-		p.mostUnspread = max(int(float64(e.ahead)*float64(spreadWithin)/float64(took)), leastUnspread)
+	if took, within := time.Since(e.sent), p.tempo.Limits().Spread; took > within {
+		p.mostUnspread = max(int(float64(e.ahead)*float64(within)/float64(took)), leastUnspread)
 	} else {
 		p.mostUnspread = min(p.mostUnspread+e.Load.Bytes, bundle.MaxWaiting.Bytes)
 	}

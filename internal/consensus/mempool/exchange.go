@@ -23,9 +23,6 @@ const (
 	relinkAfter = 100 * time.Millisecond
 	// announceEvery is the least time between two announcements to a peer of the bundles that this node holds.
 	announceEvery = 15 * time.Millisecond
-	// stuckAfter is how long a full lane may wait for a block to make room. It may be full of bundles that
-	// will never be available, such as those that a node was sending when it stopped.
-	stuckAfter = 10 * time.Second
 
 	// One peer may have a node hash, store or read this much a second. A message counts as at least minCharge.
 	peerBytesPerSecond = 64 << 20
@@ -228,13 +225,14 @@ func (x *exchange) receive(link *peer.Link) {
 }
 
 // awaitRoom waits until a bundle's lane can take it. If the lane is stuck, awaitRoom empties it and reports false. The
-// link must then end, so that the peer learns what was dropped.
+// link must then end, so that the peer learns what was dropped. A lane may be full of bundles that will never be
+// available, such as those that a node was sending when it stopped.
 func (x *exchange) awaitRoom(link context.Context, b *bundle.Bundle) bool {
 	room, changed := x.lanes.hasRoom(b)
 	if room {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(link, stuckAfter)
+	ctx, cancel := context.WithTimeout(link, x.lanes.tempo.Limits().StuckLane)
 	defer cancel()
 	for !room && wake.Closed(ctx, changed) {
 		room, changed = x.lanes.hasRoom(b)

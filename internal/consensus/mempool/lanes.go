@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
+	"ferrowmere.coop/tallyline/internal/tempo"
 )
 
 // maxQueued is the most that a peer's lane may hold. An honest peer stays within MaxWaiting, but may hear of a block
@@ -23,6 +24,7 @@ var maxQueued = bundle.MaxWaiting.Plus(bundle.MaxWaiting)
 // only speed. A decided block's commands are safe because no honest node votes without them.
 type lanes struct {
 	log          *blocklog.Log
+	tempo        *tempo.Meter
 	self, faults int
 	ready        wake.Signal // raised when there is something to propose
 

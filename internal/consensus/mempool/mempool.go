@@ -16,6 +16,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/tempo"
 )
 
 // Config is what a Mempool needs.
@@ -25,6 +26,7 @@ type Config struct {
 	Self       peer.ID
 	Log        *blocklog.Log
 	Outbox     *Outbox
+	Tempo      *tempo.Meter
 	DiskFailed func(error) // is told when the log cannot be written
 }
 
@@ -39,6 +41,7 @@ type Mempool struct {
 
 func New(c Config) *Mempool {
 	p := newLanes(c.Log, len(c.Nodes), slices.Index(c.Nodes, c.Self))
+	p.tempo = c.Tempo
 	return &Mempool{c.Nodes, c.Log, c.Outbox, p, newExchange(c.Mesh, p, c.Nodes, c.DiskFailed)}
 }
 
@@ -154,7 +157,7 @@ func (m *Mempool) Everywhere() (bundles []*bundle.Bundle) {
 
 // Flood sends peers whatever supply returns for as long as they take it, as a Byzantine node in a test does.
 func (m *Mempool) Flood(ctx context.Context, supply func() [][]byte) {
-	for supply != nil && wake.Sleep(ctx, bundleEvery) {
+	for supply != nil && wake.Sleep(ctx, tempo.Least.Batch) {
 		if !m.lanes.own().Within(maxQueued) {
 			continue
 		}

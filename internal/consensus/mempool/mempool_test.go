@@ -14,8 +14,11 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/tempo"
 	"ferrowmere.coop/tallyline/internal/testkit/memlog"
 )
+
+var spreadWithin, leaveToPeer, longestWait = tempo.Least.Spread, tempo.Least.LeaveToPeer, tempo.Least.Outbox
 
 // lanesOfSeven is node 0's.
 func lanesOfSeven(t *testing.T) *lanes {

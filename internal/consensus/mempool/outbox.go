@@ -11,16 +11,6 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
 )
 
-const (
-	// bundleEvery is the least time between two bundles. A command at a quiet node leaves at once.
-	bundleEvery = 8 * time.Millisecond
-	// leaveToPeer is how long a command is left to the peer that has spread it. That peer may be a liar.
-	leaveToPeer = 2 * time.Second
-
-	// A command has already cost its upload, so it is refused only if others have waited this long for room.
-	longestWait = 8 * time.Second
-)
-
 // An Outbox gathers the commands submitted at this node into bundles, and counts them until they are sequenced. It
 // takes commands before there is a Mempool to send them.
 type Outbox struct {
@@ -30,7 +20,8 @@ type Outbox struct {
 	unbundled []*submitted // not yet in a bundle, oldest first
 	waiting   bundle.Load
 	hurried   bool
-	wait      time.Duration // of the oldest command for which there is no room
+	// stuck means that a command has waited too long for room. Each has cost its upload, so none is refused before that.
+	stuck bool
 }
 
 type submitted struct {
@@ -48,7 +39,7 @@ func (o *Outbox) Add(command []byte) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	waiting := o.waiting.Plus(bundle.LoadOf(command))
-	if !waiting.Within(bundle.MaxWaiting) || o.wait > longestWait {
+	if !waiting.Within(bundle.MaxWaiting) || o.stuck {
 		return ErrBusy
 	}
 	o.unbundled, o.waiting = append(o.unbundled, s), waiting
@@ -66,7 +57,7 @@ func (o *Outbox) Hurry() {
 
 // run publishes commands as the lanes have room for them. After Hurry it publishes even if it has none.
 func (o *Outbox) run(ctx context.Context, p *lanes, publish func(commands [][]byte)) {
-	for ; o.arrived.Wait(ctx); wake.Sleep(ctx, bundleEvery) {
+	for ; o.arrived.Wait(ctx); wake.Sleep(ctx, p.tempo.Limits().Batch) {
 		if commands, prodded := o.take(p); len(commands) > 0 || prodded {
 			publish(commands)
 		}
@@ -77,19 +68,19 @@ func (o *Outbox) take(p *lanes) (commands [][]byte, prodded bool) {
 	room, now := p.room(), time.Now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.wait = 0
+	var wait time.Duration // of the oldest command for which there is no room
 	o.unbundled = slices.DeleteFunc(o.unbundled, func(s *submitted) bool {
 		switch {
-		case o.wait > 0 || s.leftTo(p, now):
+		case wait > 0 || s.leftTo(p, now):
 			return false
 		case room <= 0:
-			o.wait = max(now.Sub(s.at), 1)
+			wait = max(now.Sub(s.at), 1)
 			return false
 		}
 		commands, room = append(commands, s.command), room-len(s.command)
 		return true
 	})
-	if len(o.unbundled) > 0 {
+	if o.stuck = wait > p.tempo.Limits().Outbox; len(o.unbundled) > 0 {
 		o.arrived.Raise()
 	}
 	prodded, o.hurried = o.hurried, false
@@ -103,7 +94,7 @@ func (s *submitted) leftTo(p *lanes, now time.Time) bool {
 	if s.left.IsZero() {
 		s.left = now
 	}
-	return now.Sub(s.left) < leaveToPeer
+	return now.Sub(s.left) < p.tempo.Limits().LeaveToPeer // That peer may be a liar.
 }
 
 // sequenced makes room for as many of this node's commands as a block has taken, and drops those that it had from peers.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/tempo"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -19,10 +20,7 @@ const (
 )
 
 // Links lose messages, and a node that restarts has lost those it had.
-const (
-	remindEvery  = 200 * time.Millisecond
-	maxReminders = 32
-)
+const maxReminders = 32
 
 // Config is what a Voter needs.
 type Config struct {
@@ -30,6 +28,7 @@ type Config struct {
 	Roster *protocol.Roster
 	Key    ed25519.PrivateKey
 	Mesh   *peer.Mesh
+	Tempo  *tempo.Meter
 	// Height is the last that the node has applied.
 	Height uint64
 	// Lies is told who sent each vote or certificate that is found false.
@@ -71,7 +70,7 @@ func (v *Voter) Run(ctx context.Context, outcomes <-chan protocol.Outcome, certi
 	defer cancel()
 	v.config.Mesh.Handle(TopicVote, v.postbox(ctx, false))
 	v.config.Mesh.Handle(TopicReminder, v.postbox(ctx, true))
-	ticker := time.NewTicker(remindEvery)
+	ticker := time.NewTicker(v.config.Tempo.Limits().Remind)
 	defer ticker.Stop()
 
 	overdue := v.tally.height
@@ -88,6 +87,7 @@ func (v *Voter) Run(ctx context.Context, outcomes <-chan protocol.Outcome, certi
 		case <-ticker.C:
 			v.remind(overdue)
 			overdue = v.tally.height
+			ticker.Reset(v.config.Tempo.Limits().Remind)
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -9,8 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/tempo"
 	"ferrowmere.coop/tallyline/protocol"
 )
+
+var submitTimeout, maxLead, leadPatience = tempo.Least.Submit, tempo.Least.Lead, tempo.Least.LeadPatience
 
 func TestABlockThatWasHeldWaitsForCertificatesToReachIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

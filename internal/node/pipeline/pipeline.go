@@ -22,6 +22,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/tempo"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -42,6 +43,7 @@ type Pipeline struct {
 	Log         *slog.Logger
 
 	session atomic.Pointer[Session] // nil between sessions
+	tempo   tempo.Meter
 }
 
 // RunSession takes part in the committee until the node must catch up again, when it returns
@@ -66,7 +68,7 @@ func (p *Pipeline) RunSession(ctx context.Context, floor uint64) error {
 func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifier, floor uint64) *Session {
 	s := &Session{
 		replica: p.Replica, members: p.Members, gate: p.Gate, recovery: p.Recovery, metrics: p.Metrics, lies: p.Lies, log: p.Log,
-		roster: roster, verifier: verifier, credulous: p.Credulous, floor: floor,
+		roster: roster, verifier: verifier, credulous: p.Credulous, floor: floor, tempo: &p.tempo,
 		pending: admission.NewPending(p.Metrics, &p.Gate.Load),
 		clearer: membership.NewClearer(p.Prober, roster, verifier),
 	}
@@ -82,7 +84,9 @@ func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifie
 	}
 	s.release()
 	s.news.Store(new(catchup.News))
-	s.voter = confirm.NewVoter(confirm.Config{Roster: roster, Key: p.Home.Key, Mesh: p.Mesh, Height: p.Replica.Height(), Lies: p.Lies.Reporter("vote")})
+	s.voter = confirm.NewVoter(confirm.Config{
+		Roster: roster, Key: p.Home.Key, Mesh: p.Mesh, Tempo: &p.tempo, Height: p.Replica.Height(), Lies: p.Lies.Reporter("vote"),
+	})
 	return s
 }
 
@@ -91,6 +95,7 @@ func (p *Pipeline) engineConfig(roster *protocol.Roster) consensus.Config {
 	return consensus.Config{
 		Dir: p.Home.EngineDir(), Key: p.Home.Key, Chain: membership.ChainOf(roster), Mesh: p.Mesh, Log: p.Log, Parts: p.EngineParts,
 		Heartbeat:     Heartbeat(roster.Committee()),
+		Tempo:         &p.tempo,
 		BeforePruning: p.Replica.Store.SaveTip,
 		Misled:        p.Lies.Reporter("gossip"),
 		Equivocated:   p.Lies.Reporter("equivocation"),
@@ -151,7 +156,7 @@ func (p *Pipeline) weigh(ctx context.Context, evidence *protocol.Certificate) (v
 	if gone := p.Gate.Check(ctx, throttle.Ordinary, func() { verdict = p.Recovery.Judge(evidence) }); gone != nil {
 		return gone
 	}
-	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, p.tempo.Limits().Submit)
 	defer cancel()
 	if verdict == recovery.ErrUnjudged {
 		verdict = p.Recovery.AwaitVerdict(ctx, evidence)

@@ -18,6 +18,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/tempo"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -30,13 +31,6 @@ const (
 // maxAhead is how many blocks a node applies beyond the highest certificate that it has stored. Peers that have
 // restarted tell of their certificates only in their news, so it must be well over the gap between two pieces of news.
 const maxAhead = 2 * catchup.NewsEvery
-
-const (
-	// maxLead is how long a node goes on taking blocks while one that it took has no certificate.
-	maxLead = time.Second
-	// leadPatience is how long it waits for a slower node that shows no progress.
-	leadPatience = 5 * time.Second
-)
 
 // errSessionOver means that the node must catch up again before it goes on.
 var errSessionOver = errors.New("the session is over")
@@ -51,6 +45,7 @@ type Session struct {
 	metrics  *metrics.Metrics
 	lies     *metrics.Lies
 	log      *slog.Logger
+	tempo    *tempo.Meter
 
 	roster    *protocol.Roster // its newest committee is this session's
 	verifier  protocol.Verifier
@@ -80,7 +75,7 @@ func (s *Session) run(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		var ahead lead
+		ahead := lead{tempo: s.tempo}
 		return s.engine.Run(ctx, height, func(block consensus.Block) error {
 			if s.awaitCertificates(ctx, block.Height, &ahead) {
 				send(ctx, blocks, s.verify(block))
@@ -178,7 +173,8 @@ func (s *Session) watch(ctx context.Context) error {
 			return errSessionOver
 		}
 		s.sequenceEvidence()
-		s.pending.Expire(time.Now().Add(-submitTimeout), admission.ErrNotConfirmed)
+		s.gate.Load.SetSlack(s.tempo.Limits().Slack)
+		s.pending.Expire(time.Now().Add(-s.tempo.Limits().Submit), admission.ErrNotConfirmed)
 		if !s.HasVoted() {
 			s.engine.Hurry() // or an idle committee would keep it waiting for a heartbeat
 		}

@@ -8,6 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
+	"ferrowmere.coop/tallyline/internal/tempo"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -21,9 +22,6 @@ import (
 // the last is applied and the one before is fsynced and voted on. A stage that falls
 // behind fills its queue, which in the end slows the node's voting in the engine.
 // The answer stage is Session.confirmed, which wakes the caller.
-
-// submitTimeout is how long a caller waits before it is told to try elsewhere.
-const submitTimeout = 15 * time.Second
 
 // Submit has a command sequenced and applied, and returns the confirmation of its result.
 func (p *Pipeline) Submit(ctx context.Context, raw []byte) (confirmation []byte, err error) {
@@ -63,14 +61,18 @@ func (s *Session) await(ctx context.Context, request *admission.Request, isNew b
 	if isNew {
 		s.sequence(request)
 	}
-	select {
-	case <-request.Done:
-		return request.Err
-	case <-time.After(submitTimeout):
-		return admission.ErrNotConfirmed
-	case <-ctx.Done():
-		return ctx.Err()
+	began := time.Now()
+	left := func() time.Duration { return s.tempo.Limits().Submit - time.Since(began) } // The limit may grow meanwhile.
+	for left() > 0 {
+		select {
+		case <-request.Done:
+			return request.Err
+		case <-time.After(left()):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	return admission.ErrNotConfirmed
 }
 
 // sequence hands an admitted command to consensus, which gives it a place in a block.
@@ -178,7 +180,7 @@ func (h *backpressure) isOver(certified uint64) bool {
 		h.progress = time.Now()
 	}
 	h.certified = certified
-	h.held = h.height > certified+maxAhead || h.height > certified+1 && time.Since(h.progress) < submitTimeout
+	h.held = h.height > certified+maxAhead || h.height > certified+1 && time.Since(h.progress) < tempo.LeastSubmit
 	return !h.held
 }
 
@@ -187,6 +189,7 @@ func (h *backpressure) isOver(certified uint64) bool {
 // certificates reach it. That wait always ends, because a later block's certificate may be the only one to come.
 // While certificates are coming, one is also late once lateAfter more blocks have been taken, however cheap they were here.
 type lead struct {
+	tempo              *tempo.Meter
 	timed              uint64
 	awaited, certified uint64
 	since, progress    time.Time // when the timed block was taken, and when a certificate last came
@@ -198,10 +201,10 @@ func (l *lead) allows(height, certified uint64) bool {
 	if certified > l.certified {
 		l.certified, l.progress = certified, time.Now()
 	}
-	age := time.Since(l.since)
-	if certified >= l.awaited || age > submitTimeout || min(age, time.Since(l.progress)) > leadPatience {
+	age, limits := time.Since(l.since), l.tempo.Limits()
+	if certified >= l.awaited || age > limits.Submit || min(age, time.Since(l.progress)) > limits.LeadPatience {
 		l.timed, l.awaited, l.since = height, height, time.Now()
-	} else if age > maxLead || height > l.timed+lateAfter && time.Since(l.progress) <= maxLead {
+	} else if age > limits.Lead || height > l.timed+lateAfter && time.Since(l.progress) <= limits.Lead {
 		l.awaited = height - 1
 		return false
 	}

@@ -64,7 +64,7 @@ func (p *Pipeline) Try(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for ; time.Since(now) < submitTimeout && ctx.Err() == nil; throttle.Sleep(ctx, busyPause) {
+	for ; time.Since(now) < p.tempo.Limits().Submit && ctx.Err() == nil; throttle.Sleep(ctx, busyPause) {
 		request, isNew, err := s.pending.Add(command, time.Now())
 		if err == nil {
 			err = s.await(ctx, request, isNew)

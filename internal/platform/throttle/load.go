@@ -10,8 +10,8 @@ const (
 	// aim is how long a request should spend in a node that is fully loaded. It allows for Byzantine nodes slowing
 	// consensus, and is well within the timeout of a device that has had to queue.
 	aim = 800 * time.Millisecond
-	// leastRoom keeps requests coming while few finish: after a rest, or while the nodes are far apart.
-	leastRoom = 48
+	// leastRoom keeps requests coming while few finish, as after a rest. Each second of slack adds slackRoom.
+	leastRoom, slackRoom = 48, 200
 	// memory is how quickly the rate of finishing is forgotten.
 	memory = 500 * time.Millisecond
 	// maxGap lets callers who ask about its health still reach a stalled node.
@@ -26,6 +26,23 @@ type Load struct {
 	underWay int
 	finished float64 // each counts for less as it recedes
 	at       time.Time
+	slack    time.Duration
+}
+
+// SetSlack says how much longer than usual a request takes with no load at all, as it does if the nodes are far apart
+// or their disks are slow. More requests must then be under way for as many to finish.
+func (l *Load) SetSlack(slack time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fade()
+	l.slack = slack
+}
+
+// Slack returns what SetSlack was last given.
+func (l *Load) Slack() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.slack
 }
 
 // Begin counts a request until it ends. Only one that was served makes room for more.
@@ -45,16 +62,17 @@ func (l *Load) end(served bool) {
 	}
 }
 
+// fade stretches the memory as slack stretches the aim, so the room is still what finishes within the aim.
 func (l *Load) fade() {
-	now := time.Now()
-	l.finished, l.at = l.finished*math.Exp(-float64(now.Sub(l.at))/float64(memory)), now
+	now, stretch := time.Now(), float64(aim+l.slack)/float64(aim)
+	l.finished, l.at = l.finished*math.Exp(-float64(now.Sub(l.at))/float64(memory)/stretch), now
 }
 
 func (l *Load) measure() (fullness, room float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.fade()
-	room = leastRoom + l.finished*float64(aim)/float64(memory)
+	room = leastRoom + slackRoom*l.slack.Seconds() + l.finished*float64(aim)/float64(memory)
 	return float64(l.underWay) / room, room
 }
 
@@ -75,5 +93,5 @@ func (l *Load) Backlog(more int) float64 {
 // the load only a round trip after it is let in, and an open door would admit a whole crowd meanwhile.
 func (l *Load) Gap() time.Duration {
 	fullness, room := l.measure()
-	return time.Duration(min(fullness*fullness*fullness*float64(aim)/room, float64(maxGap)))
+	return time.Duration(min(fullness*fullness*fullness*float64(aim+l.Slack())/room, float64(maxGap)))
 }
