@@ -50,6 +50,10 @@ func (r *run) deliverAll(ctx context.Context, deliver func(Block) error) error {
 			r.fetchAhead(ctx, height)
 			continue
 		}
+		// So a power cut leaves the archive at most one block ahead of the log; see join.
+		if err := r.blocks.SyncThrough(height - 1); err != nil {
+			return comet.DiskFailed(err)
+		}
 		if err := deliver(Block{Height: uint64(height), Time: d.Time(), Commands: commands, Senders: senders}); err != nil {
 			return err
 		}

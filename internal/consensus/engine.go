@@ -29,6 +29,9 @@ type Engine struct {
 	outbox   *mempool.Outbox
 	released atomic.Int64
 	voter    atomic.Pointer[comet.Voter] // set once the node has joined
+
+	mu     sync.Mutex
+	blocks *blocklog.Log // while Run has it open
 }
 
 // New makes an engine, without touching the disk or the network.
@@ -58,6 +61,35 @@ func (e *Engine) Hurry() { e.outbox.Hurry() }
 // Release says that all blocks up to a height are certified and safe in the node's archive, so that
 // the engine need not keep them, and can send lagging peers there. Call it before Run, too.
 func (e *Engine) Release(height uint64) { e.released.Store(int64(height)) }
+
+// Secure makes durable the engine's proof that a delivered block was decided. Call it before signing the block's outcome,
+// since a node that joins learns from those proofs how high a client's certificate can be. It waits for Run to have the block.
+func (e *Engine) Secure(ctx context.Context, height uint64) error {
+	for ; ctx.Err() == nil; wake.Sleep(ctx, askAgainAfter) {
+		if held, err := e.syncThrough(int64(height)); held {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (e *Engine) syncThrough(height int64) (held bool, err error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.blocks == nil || e.config.Chain.Decided(e.blocks) < height {
+		return false, nil
+	}
+	if err := e.blocks.SyncThrough(height); err != nil {
+		return true, comet.DiskFailed(err)
+	}
+	return true, nil
+}
+
+func (e *Engine) setBlocks(blocks *blocklog.Log) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.blocks = blocks
+}
 
 // Status may be called at any time.
 func (e *Engine) Status() Status {
@@ -103,7 +135,7 @@ type run struct {
 }
 
 // Run takes part in the chain, and passes each block above the height after to deliver, in order.
-// A block is on disk before it is delivered, and a slow deliver slows this node's voting.
+// A block may not be durable yet when it is delivered: see Secure. A slow deliver slows this node's voting.
 // Run returns when ctx ends, when deliver or the disk fails, or with ErrBehind.
 func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
@@ -115,6 +147,8 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 		return err
 	}
 	defer r.blocks.Close()
+	e.setBlocks(r.blocks)
+	defer e.setBlocks(nil)
 	r.mempool = mempool.New(mempool.Config{
 		Mesh: r.Mesh, Nodes: r.Chain.Nodes, Self: r.Mesh.Self(), Log: r.blocks, Outbox: e.outbox, Tempo: r.Tempo,
 		DiskFailed: func(err error) { fail(comet.DiskFailed(err)) },
@@ -169,6 +203,9 @@ func (r *run) open() (remembered *signer.Record, err error) {
 	if r.witness, err = comet.NewWitness(r.Chain, r.Mesh.Self(), r.blocks); errors.Is(err, comet.ErrOtherChain) {
 		err = fmt.Errorf("%s has the blocks of another history, in which a change of committee was made that this node's archive lacks. "+
 			"If the other nodes are at work, remove %s; if not, see \"If a handover is lost\" in the runbook", dir, r.Dir)
+	}
+	if err == nil {
+		remembered, err = signer.Recall(remembered, r.blocks, r.Chain.Epoch)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.blocks.Close())

@@ -29,6 +29,9 @@ const (
 
 // join asks peers where this node stands before it signs anything, since its disk may be an old copy. It leaves the
 // block log holding the block at height after or a later one, and fills in what config needs to know of this.
+//
+// A power cut may have taken that one block from every log. The node then starts from the block before, and the
+// committee decides the same block again, since 2f+1 nodes are locked on it.
 func (r *run) join(ctx context.Context, after int64, remembered *signer.Record, config *comet.Config) error {
 	record := signer.Record{Node: r.Mesh.Self()}
 	if remembered != nil {
@@ -44,7 +47,7 @@ func (r *run) join(ctx context.Context, after int64, remembered *signer.Record, 
 	if after > r.decided() {
 		wanted = after
 	}
-	shown, call, err := r.askAll(ctx, wanted)
+	shown, call, err := r.askAll(ctx, wanted, after > r.decided()+1)
 	if err != nil {
 		return err
 	}
@@ -75,10 +78,10 @@ func (r *run) hasForgotten(record *signer.Record) bool {
 		(record.SitOut >= int64(r.Chain.First) || record.Last.At.Height <= record.SitOut)
 }
 
-// askAll asks all peers until 2f have reported, and one has shown the block wanted (0 for none). It then waits a
-// little for the rest that are in reach: only they may hold a vote that an old disk has forgotten.
+// askAll asks all peers until 2f have reported, and one has shown the block wanted (0 for none) if it is vital. It then
+// waits a little for the rest that are in reach: only they may hold a vote that an old disk has forgotten.
 // It also returns the time within which f+1 of them, and so an honest one, answered.
-func (r *run) askAll(ctx context.Context, wanted int64) (shown comet.Findings, call time.Duration, err error) {
+func (r *run) askAll(ctx context.Context, wanted int64, vital bool) (shown comet.Findings, call time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -113,7 +116,7 @@ func (r *run) askAll(ctx context.Context, wanted int64) (shown comet.Findings, c
 			r.witness.Check(a.Report, wanted, &shown)
 		}
 	}
-	for len(heard) < needed || wanted > 0 && shown.Start == nil {
+	for len(heard) < needed || vital && shown.Start == nil {
 		select {
 		case a := <-answers:
 			hear(a)

@@ -188,7 +188,7 @@ func spoilDisk(config *node.Config, quirk string) {
 	case "fsync fails":
 		config.Parts.Disk = failAfter(100, "archive", errorfs.OpFileSyncData, syscall.EIO)
 	case "a vote cannot be saved":
-		config.Parts.Engine.Disk = failAfter(100, "last-vote", errorfs.OpFileSyncData, syscall.EIO)
+		config.Parts.Engine.Disk = failAfter(100, ".chain", errorfs.OpFileSyncData, syscall.EIO)
 	}
 }
 

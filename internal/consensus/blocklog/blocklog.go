@@ -1,4 +1,4 @@
-// Package blocklog keeps on disk the recent blocks, their bundles, and the state of the height in flight.
+// Package blocklog keeps on disk the recent blocks, their bundles, the state of the height in flight, and the last vote.
 package blocklog
 
 import (
@@ -16,18 +16,28 @@ import (
 // that the node's archive lost in a crash, and to serve peers that are a little behind.
 //
 // Two rules keep a decided block from losing its commands. First, a node votes for a block only when the block's
-// bundles are synced (Secure), so f+1 honest nodes hold the bundles of any decided block. Second, a file is removed
+// bundles are synced, so f+1 honest nodes hold the bundles of any decided block. Second, a file is removed
 // only when every block that may need it has been released. To make that easy to know, a bundle is copied into the
 // newest file whenever a proposal or a decided block names it.
+//
+// Nothing is synced until something depends on it, and a vote's record comes after all that the vote depends on. So one
+// fsync serves a prevote, its bundles and the block before, and another serves a precommit and its lock.
 type Log struct {
 	series disk.Series
 	limits Limits
 	decode func([]byte) (Block, error)
 
+	pruning sync.Mutex // keeps the newest file the same until a vote that was copied there has been synced
+	syncing sync.Mutex
+	failed  error // of a sync, after which no other can be believed
+
 	mu        sync.Mutex
 	files     []*logFile // oldest first; the last is being written
 	nextFile  uint64
 	unsynced  bool
+	durable   int64  // the height of the last decision that has been synced
+	vote      []byte // the last that was saved
+	voteIn    *logFile
 	decisions []Block  // consecutive heights
 	rounds    [][]byte // of the height in flight, as read from the disk
 	bundles   map[bundle.Digest]held
@@ -76,9 +86,11 @@ func Open(fsys disk.FS, dir string, limits Limits, decode func([]byte) (Block, e
 		}
 		l.nextFile = number + 1
 	}
-	if err := l.startFile(); err != nil {
+	// A killed process may have left a file whose name is not yet safe.
+	if err := errors.Join(l.startFile(), disk.SyncFolder(fsys, dir)); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
+	l.durable, l.newest().named = l.top(), true
 	return l, nil
 }
 
@@ -108,6 +120,8 @@ func (l *Log) recall(kind recordKind, contents []byte, at location) {
 		}
 	case roundRecord:
 		l.rounds = append(l.rounds, contents)
+	case voteRecord:
+		l.vote, l.voteIn = contents, at.file
 	}
 }
 
@@ -134,46 +148,91 @@ func (l *Log) append(kind recordKind, contents []byte) (location, error) {
 	return l.newest().append(kind, contents)
 }
 
-// sync makes all that was written durable. Only one goroutine at a time may call it, or Save, SaveRound or Secure.
-// Others may store bundles meanwhile.
-func (l *Log) sync() error {
-	l.mu.Lock()
-	file, unsynced := l.newest().file, l.unsynced
-	l.unsynced = false
-	l.mu.Unlock()
-	if !unsynced {
+// Sync makes all that was written durable.
+func (l *Log) Sync() error { return l.syncUnless(func() bool { return false }) }
+
+// SyncThrough makes the decisions up to a height durable. On a busy chain the next prevote has already done so.
+func (l *Log) SyncThrough(height int64) error {
+	isDone := func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return l.durable >= min(height, l.top())
+	}
+	if isDone() {
 		return nil
 	}
-	return file.SyncData()
+	return l.syncUnless(isDone)
 }
 
-// Save durably adds a decision. If it is not the next one, the block log starts again from it.
-func (l *Log) Save(d Block) error {
-	if err := l.write(d); err != nil {
-		return err
+// syncUnless waits for any sync that is under way, and then asks whether another is still needed.
+func (l *Log) syncUnless(isDone func() bool) error {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	if l.failed != nil || isDone() {
+		return l.failed
 	}
-	if err := l.sync(); err != nil {
-		return err
+	l.mu.Lock()
+	file, unsynced, top := l.newest(), l.unsynced, l.top()
+	l.unsynced = false
+	l.mu.Unlock()
+	if unsynced {
+		if l.failed = file.sync(l.series.FS); l.failed != nil {
+			return l.failed
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.remember(d)
-	f := l.newest()
-	f.blocks, f.needed = f.blocks+1, d.Height()+1
-	if f.size < l.limits.Bytes && f.blocks < l.limits.Blocks && f.records < l.limits.Records {
-		return nil
-	}
-	return l.startFile()
+	l.durable = top
+	return nil
 }
 
-func (l *Log) write(d Block) error {
+// Save durably adds a decision.
+func (l *Log) Save(d Block) error {
+	if err := l.Add(d); err != nil {
+		return err
+	}
+	return l.Sync()
+}
+
+// Add adds a decision, which is durable after the next sync. If it is not the next one, the block log starts again
+// from it. Only one goroutine at a time may call Add, Save, Keep, AddRound or SaveVote.
+func (l *Log) Add(d Block) error {
+	if err := l.leaveFullFile(d.Height()); err != nil {
+		return err
+	}
 	if _, err := l.renew(d.Digests()); err != nil {
 		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	_, err := l.append(decisionRecord, d.Encode())
-	return err
+	if _, err := l.append(decisionRecord, d.Encode()); err != nil {
+		return err
+	}
+	l.remember(d)
+	f := l.newest()
+	f.blocks, f.needed = f.blocks+1, d.Height()+1
+	return nil
+}
+
+// leaveFullFile starts a new file for the decision at a height, if the newest is at any limit. A node that has just
+// precommitted has synced all of that file but a few bundles, and those are copied before anything depends on them.
+func (l *Log) leaveFullFile(height int64) error {
+	l.mu.Lock()
+	f := l.newest()
+	full := f.size >= l.limits.Bytes || f.blocks >= l.limits.Blocks || f.records >= l.limits.Records
+	l.mu.Unlock()
+	if !full {
+		return nil
+	}
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
+	if err := l.SyncThrough(height); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f.needed = max(f.needed, l.top()+1)
+	return l.startFile()
 }
 
 func (l *Log) remember(d Block) {
@@ -186,15 +245,36 @@ func (l *Log) remember(d Block) {
 	}
 }
 
-// SaveRound durably adds the state of the height in flight.
-func (l *Log) SaveRound(state []byte) error {
+// AddRound adds the state of the height in flight, which is durable after the next sync.
+func (l *Log) AddRound(state []byte) error {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	_, err := l.append(roundRecord, state)
+	return err
+}
+
+// SaveVote adds the signer's record, and makes it durable with all that came before it.
+func (l *Log) SaveVote(record []byte) error {
+	l.mu.Lock()
+	err := l.appendVote(record)
 	l.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	return l.sync()
+	return l.Sync()
+}
+
+func (l *Log) appendVote(record []byte) error {
+	l.vote, l.voteIn = record, l.newest()
+	_, err := l.append(voteRecord, record)
+	return err
+}
+
+// LastVote returns what SaveVote was last given, in any run, or nil.
+func (l *Log) LastVote() []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.vote
 }
 
 // RoundStates returns what earlier runs saved of the height in flight, oldest first.
@@ -232,9 +312,17 @@ func (l *Log) At(height int64) Block {
 }
 
 // Prune removes the oldest files, beyond the limit, that no block above released needs.
-func (l *Log) Prune(released int64) (err error) {
-	for _, f := range l.forget(released) {
-		err = errors.Join(err, f.file.Close(), l.series.FS.Remove(f.path))
+func (l *Log) Prune(released int64) error {
+	l.pruning.Lock()
+	gone, copiedVote, err := l.forget(released)
+	if err == nil && copiedVote {
+		err = l.Sync()
+	}
+	l.pruning.Unlock()
+	for _, f := range gone {
+		if err = errors.Join(err, f.file.Close()); err == nil {
+			err = l.series.FS.Remove(f.path)
+		}
 	}
 	return err
 }
@@ -247,10 +335,11 @@ func (l *Log) CanPrune(released int64) bool {
 }
 
 func (l *Log) oldestCanGo(released int64) bool {
-	return len(l.files) > l.limits.Files && l.files[0].needed <= min(released, l.top())
+	return len(l.files) > l.limits.Files && l.files[0].needed <= min(released, l.durable)
 }
 
-func (l *Log) forget(released int64) (gone []*logFile) {
+// forget drops the files that can go. If the last vote is in one of them, it is written again.
+func (l *Log) forget(released int64) (gone []*logFile, copiedVote bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.oldestCanGo(released) {
@@ -260,5 +349,8 @@ func (l *Log) forget(released int64) (gone []*logFile) {
 		maps.DeleteFunc(l.bundles, func(_ bundle.Digest, h held) bool { return h.file == f })
 		maps.DeleteFunc(l.sequenced, func(_ bundle.Digest, height int64) bool { return height < f.needed })
 	}
-	return gone
+	if slices.Contains(gone, l.voteIn) {
+		return gone, true, l.appendVote(l.vote)
+	}
+	return gone, false, nil
 }

@@ -20,9 +20,10 @@ func TestWhatWasVotedForOrDecidedSurvivesAPowerCut(t *testing.T) {
 	for height := int64(1); height <= 20; height++ {
 		b := memlog.BundleOf(3, 5000)
 		require.NoError(t, l.Store(b))
-		if ok, err := l.Secure([]bundle.Digest{b.Digest}); !ok {
-			t.Fatalf("the bundle was not secured: %v", err)
+		if ok, err := l.Keep([]bundle.Digest{b.Digest}); !ok {
+			t.Fatalf("the bundle was not kept: %v", err)
 		}
+		require.NoError(t, l.SaveVote([]byte("prevote")))
 		if after := memlog.Open(t, fsys.CrashClone(vfs.CrashCloneCfg{})); !bytes.Equal(after.Bundle(b.Digest), b.Data) {
 			t.Fatalf("a bundle voted for at height %d is lost", height)
 		}
@@ -81,7 +82,7 @@ func TestRunsThatWriteNothingLeaveNoFiles(t *testing.T) {
 	restart()
 	require.NoError(t, l.Store(votedFor))
 	restart()
-	require.NoError(t, l.SaveRound([]byte("locked")))
+	require.NoError(t, l.AddRound([]byte("locked")))
 	restart()
 	files, err := l.Series().Heights()
 	require.NoError(t, err)

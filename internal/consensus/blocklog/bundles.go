@@ -4,7 +4,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
 )
 
-// Store appends a bundle. It is durable only after the next Secure, Save or SaveRound.
+// Store appends a bundle. It is durable only after the next sync, and only if that comes before a new file is started.
 func (l *Log) Store(b *bundle.Bundle) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -84,16 +84,13 @@ func (l *Log) Maker(name bundle.Digest) (lane int, proven bool) {
 	return l.bundles[name].Lane, l.bundles[name].proven
 }
 
-// Secure makes a proposed block's bundles safe on disk. It reports false if any is missing, or if
+// Keep has the next sync make a proposed block's bundles durable. It reports false if any is missing, or if
 // they are too much for one block.
-func (l *Log) Secure(names []bundle.Digest) (bool, error) {
+func (l *Log) Keep(names []bundle.Digest) (bool, error) {
 	if !l.LoadOf(names).Within(bundle.MaxBlock) {
 		return false, nil
 	}
-	if all, err := l.renew(names); !all || err != nil {
-		return false, err
-	}
-	return true, l.sync()
+	return l.renew(names)
 }
 
 // LoadOf adds up the bundles named that are held.
@@ -106,7 +103,7 @@ func (l *Log) LoadOf(names []bundle.Digest) (total bundle.Load) {
 	return total
 }
 
-// BytesToCopy is how much securing some bundles would add to the log.
+// BytesToCopy is how much keeping some bundles would add to the log.
 func (l *Log) BytesToCopy(names []bundle.Digest) (total int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -26,6 +26,7 @@ const (
 	bundleRecord recordKind = iota + 1
 	decisionRecord
 	roundRecord
+	voteRecord
 )
 
 // A logFile is one file of the block log. It is written once, from start to end, by one run of the engine.
@@ -36,6 +37,7 @@ type logFile struct {
 	records int
 	blocks  int
 	needed  int64 // the highest height that anything in it may belong to
+	named   bool  // its name is durable
 }
 
 // A location is where a record lies.
@@ -45,15 +47,13 @@ type location struct {
 	size   int
 }
 
+// createLogFile syncs nothing: the first sync of the file also syncs its folder.
 func createLogFile(fsys disk.FS, path string) (*logFile, error) {
 	file, err := fsys.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	if _, err = file.WriteAt(logFileFormat.Header(), 0); err == nil {
-		err = disk.SyncFolder(fsys, fsys.PathDir(path))
-	}
-	if err != nil {
+	if _, err := file.WriteAt(logFileFormat.Header(), 0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &logFile{path: path, file: file, size: disk.HeaderSize}, nil
@@ -114,6 +114,18 @@ func (f *logFile) append(kind recordKind, contents []byte) (location, error) {
 		return location{}, err
 	}
 	return f.advance(contents), nil
+}
+
+// sync makes the file's records durable. A new file's name is synced at the same time, so it delays no vote.
+func (f *logFile) sync(fsys disk.FS) error {
+	if f.named {
+		return f.file.SyncData()
+	}
+	named := make(chan error)
+	go func() { named <- disk.SyncFolder(fsys, fsys.PathDir(f.path)) }()
+	err := f.file.SyncData()
+	f.named = true
+	return errors.Join(err, <-named)
 }
 
 func (f *logFile) advance(contents []byte) location {

@@ -84,7 +84,7 @@ func (a *app) rewrite(chosen []bundle.Digest) []bundle.Digest {
 	return names[:min(len(names), bundle.MaxBlock.Bundles)]
 }
 
-// ProcessProposal accepts a block once its bundles are safe on this node's disk. Whether their
+// ProcessProposal accepts a block once its bundles are in the block log, which is synced before the vote is signed. Whether their
 // commands are any good is the ledger's business.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	round := a.consensus.Round
@@ -96,7 +96,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	ok = ok && len(names) <= bundle.MaxBlock.Bundles && (a.wasBacked(req.Hash) || a.mayBack(names, proposer, req.Time)) && a.await(names, proposer, round)
 	if ok {
 		var err error
-		if ok, err = a.config.Mempool.Secure(names, proposer); err != nil {
+		if ok, err = a.config.Mempool.Keep(names, proposer); err != nil {
 			a.config.Fail(DiskFailed(err))
 			ok = false
 		}

@@ -57,7 +57,8 @@ func TestAVoteIsRepeatedWithItsFirstSignatureAfterAPowerCut(t *testing.T) {
 	fsys, key := vfs.NewCrashableMem(), ed25519.GenPrivKey()
 	open := func(record signer.Record) *validator {
 		sign, err := signer.Open(signer.Config{
-			FS: fsys, Dir: "/engine", Sign: key.Sign, Prepare: func(signer.Position) error { return nil }, Reckless: func() bool { return false },
+			FS: fsys, Dir: "/engine", Log: memlog.Open(t, fsys), Sign: key.Sign,
+			Prepare: func(signer.Position) error { return nil }, Reckless: func() bool { return false },
 		}, record)
 		require.NoError(t, err)
 		return &validator{sign, key.PubKey(), 0, &cmtconsensus.State{}, &clock{wall: time.Now}, nil, func(signer.Ballot, *cmtproto.Vote) {}}
@@ -67,6 +68,8 @@ func TestAVoteIsRepeatedWithItsFirstSignatureAfterAPowerCut(t *testing.T) {
 	require.NoError(t, open(signer.Record{}).SignVote("chain", first))
 	fsys = fsys.CrashClone(vfs.CrashCloneCfg{})
 	record, err := signer.Read(fsys, "/engine")
+	require.NoError(t, err)
+	record, err = signer.Recall(record, memlog.Open(t, fsys), 0)
 	require.NoError(t, err)
 	v := open(*record)
 	require.NoError(t, v.SignVote("chain", again))

@@ -83,7 +83,7 @@ type rounds struct {
 	saved     map[string]bool // the signatures of this height's saved votes
 }
 
-// save makes the state durable before the node signs at a position. own is its previous vote at this
+// save puts the state in the log, ahead of the record of a signature at a position. own is its previous vote at this
 // height, if any, which CometBFT may not have counted yet.
 func (r *rounds) save(signing signer.Position, own *types.Vote) error {
 	if signing.Round == 0 && signing.Step != signer.Precommit {
@@ -111,7 +111,7 @@ func (r *rounds) save(signing signer.Position, own *types.Vote) error {
 			state.votes = append(state.votes, data)
 		}
 	}
-	return r.log.SaveRound(state.encode())
+	return r.log.AddRound(state.encode())
 }
 
 // restore puts CometBFT, which must not have started, back where it was at the node's last

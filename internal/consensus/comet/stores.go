@@ -27,7 +27,7 @@ func (s blockStore) Height() int64 {
 
 // SaveBlock has no other way to fail than to panic. CometBFT recovers, stops voting and logs it, which ends the run.
 func (s blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
-	if err := s.log.Save(&decision{block, parts, commit}); err != nil {
+	if err := s.log.Add(&decision{block, parts, commit}); err != nil {
 		panic(err)
 	}
 }

@@ -35,6 +35,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/signer"
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/tempo"
 )
 
 // A Voter is CometBFT at work in a node that has joined its committee.
@@ -59,7 +60,8 @@ type Voter struct {
 func Run(ctx context.Context, config Config, running *atomic.Pointer[Voter]) error {
 	v, key := &Voter{Config: config, genesis: config.Witness.genesis}, ed25519.PrivKey(config.Key)
 	sign, err := signer.Open(signer.Config{
-		FS: v.Parts.Disk, Dir: v.Dir, Sign: key.Sign, Prepare: v.beforeSigning, Reckless: v.Parts.IsReckless, Proved: v.Proved,
+		FS: v.Parts.Disk, Dir: v.Dir, Log: timedLog{v.Blocks, v.Tempo}, Sign: key.Sign,
+		Prepare: v.beforeSigning, Reckless: v.Parts.IsReckless, Proved: v.Proved,
 	}, v.Record)
 	if err != nil {
 		return err
@@ -84,6 +86,17 @@ func Run(ctx context.Context, config Config, running *atomic.Pointer[Voter]) err
 	defer running.Store(nil)
 	v.work(ctx)
 	return nil
+}
+
+// A timedLog tells the tempo how long the disk takes over each vote.
+type timedLog struct {
+	signer.Log
+	tempo *tempo.Meter
+}
+
+func (l timedLog) SaveVote(record []byte) error {
+	defer func(began time.Time) { l.tempo.Flushed(time.Since(began)) }(time.Now())
+	return l.Log.SaveVote(record)
 }
 
 // assemble puts CometBFT's parts together, leaving out its mempool, databases, evidence and RPC. It
@@ -112,7 +125,7 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	v.validator = &validator{sign, public, v.Chain.Epoch, v.consensus, v.clock, v.Parts.VoteTime, v.signed}
 	v.consensus.SetPrivValidator(v.validator)
 	// CometBFT's write-ahead log is off, and should stay so. It would restore a lock, but liars can fill it, and a block took
-	// nine flushes with it against five, counted from the code. The lock is saved instead (journal/saving-the-lock.md).
+	// four more flushes with it, counted from the code. The lock is saved instead (journal/saving-the-lock.md).
 	replaceWAL(v.consensus, noWAL{beforeInput: func() {
 		v.Host.AwaitDelivery(ctx)
 		v.pacer.keepUp(v.leftBehind())

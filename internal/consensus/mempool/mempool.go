@@ -94,10 +94,10 @@ func (m *Mempool) GatherDecided(ctx context.Context, names, later []bundle.Diges
 	return m.exchange.gather(ctx, names, later, peer.ID{}, patience)
 }
 
-// Secure is the block log's Secure. What that must copy counts against the proposer, who may name any old bundles.
-func (m *Mempool) Secure(names []bundle.Digest, proposer peer.ID) (bool, error) {
+// Keep is the block log's Keep. What that must copy counts against the proposer, who may name any old bundles.
+func (m *Mempool) Keep(names []bundle.Digest, proposer peer.ID) (bool, error) {
 	m.exchange.debit(proposer, m.log.BytesToCopy(names))
-	return m.log.Secure(names)
+	return m.log.Keep(names)
 }
 
 // Overdrawn reports whether a proposer has added too much to the block log since the last block.

@@ -335,7 +335,7 @@ func TestAProposerCannotFillTheDiskWithCopiesOfOldBundles(t *testing.T) {
 	old := m.Hoard(slices.Repeat([][]byte{make([]byte, bundle.Max.Bytes)}, len(nodes)*maxQueued.Bytes/bundle.Max.Bytes+1))
 	require.NoError(t, w.Save(memlog.BlockOf(1))) // which starts a new file
 	for names := range slices.Chunk(old, 16) {
-		secured, err := m.Secure(names, nodes[3])
+		secured, err := m.Keep(names, nodes[3])
 		require.NoError(t, err)
 		require.True(t, secured)
 	}

@@ -39,6 +39,11 @@ func (p Position) Compare(q Position) int {
 		cmp.Compare(p.Round, q.Round), cmp.Compare(p.Step, q.Step))
 }
 
+// isProposalAfter reports whether p is one of the two proposals that can come next after a vote at q.
+func (p Position) isProposalAfter(q Position) bool {
+	return q.Step > Propose && (p == Position{q.Epoch, q.Height, q.Round + 1, Propose} || p == Position{q.Epoch, q.Height + 1, 0, Propose})
+}
+
 // A Ballot is all that is needed to sign a vote again.
 type Ballot struct {
 	At          Position
@@ -61,10 +66,14 @@ type Record struct {
 	SitOut int64  // it signs nothing up to this height, where it may have cast votes that it has forgotten
 	// Joined is the epoch that it last joined, in whose chain SitOut is a height.
 	Joined uint64
+	// Logged says that the block log has Last too, and may have later votes.
+	Logged bool
+	// MayPropose says that the proposal which directly follows Last may be signed with no record.
+	MayPropose bool
 }
 
-// The file holds two copies, each in a sector of its own, and is overwritten in place: one write and
-// one flush for each vote. A power cut leaves each copy old or new, and a flipped bit spoils only one.
+// The file holds two copies, each in a sector of its own, and is overwritten in place for each vote.
+// A power cut leaves each copy old or new, and a flipped bit spoils only one.
 const (
 	fileName   = "last-vote"
 	sectorSize = 512
@@ -72,18 +81,41 @@ const (
 
 var format = disk.Format{Magic: "lastvote", Version: 1}
 
+// encode returns one copy, as the block log holds it.
 func (v Record) encode() []byte {
 	sector, _ := binary.Append(format.Header(), binary.BigEndian, v)
 	sector = append(sector, make([]byte, sectorSize-4-len(sector))...)
-	return bytes.Repeat(binary.BigEndian.AppendUint32(sector, disk.Checksum(sector)), 2)
+	return binary.BigEndian.AppendUint32(sector, disk.Checksum(sector))
 }
 
-// Read returns nil if there is no intact record.
-func Read(fsys disk.FS, dir string) (latest *Record, err error) {
+func (v Record) encodeTwice() []byte { return bytes.Repeat(v.encode(), 2) }
+
+// Read returns nil if there is no intact record. One that is Logged may be a few votes old; see Recall.
+func Read(fsys disk.FS, dir string) (*Record, error) {
 	data, err := disk.Read(fsys, fsys.PathJoin(dir, fileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	return decode(data)
+}
+
+// Recall returns the node's last vote, given its record, which may be nil, and the block log of an epoch. It returns
+// nil if the node cannot tell.
+func Recall(record *Record, log Log, epoch uint64) (*Record, error) {
+	if record == nil || !record.Logged || record.Last.At.Epoch != epoch {
+		return record, nil
+	}
+	logged, err := decode(log.LastVote())
+	// The log had that vote safe before the file was written. If it has lost that one, it may have lost later ones.
+	if logged == nil || logged.Node != record.Node || logged.Last.At.Compare(record.Last.At) < 0 {
+		return nil, err
+	}
+	recalled := *record
+	recalled.Last, recalled.Lock = logged.Last, logged.Lock
+	return &recalled, nil
+}
+
+func decode(data []byte) (latest *Record, _ error) {
 	for ; len(data) >= sectorSize; data = data[sectorSize:] {
 		body, sum := data[:sectorSize-4], binary.BigEndian.Uint32(data[sectorSize-4:])
 		reader := bytes.NewReader(body)
@@ -108,16 +140,14 @@ func createRecord(fsys disk.FS, dir string, v Record) error {
 		return err
 	}
 	return disk.Replace(fsys, fsys.PathJoin(dir, fileName), func(w io.Writer) error {
-		_, err := w.Write(v.encode())
+		_, err := w.Write(v.encodeTwice())
 		return err
 	})
 }
 
 func overwriteRecord(file vfs.File, v Record) error {
-	if _, err := file.WriteAt(v.encode(), 0); err != nil {
-		return err
-	}
-	return file.SyncData()
+	_, err := file.WriteAt(v.encodeTwice(), 0)
+	return err
 }
 
 // ReadOwn refuses another node's record, which says nothing of what this one has signed.

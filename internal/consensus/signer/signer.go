@@ -2,6 +2,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -16,10 +17,21 @@ var (
 	errLockForgotten = errors.New("the disk has lost the block on which this node is locked")
 )
 
+// A Log makes a vote durable, in one fsync with all that the vote depends on. It is the block log.
+type Log interface {
+	SaveVote(record []byte) error
+	LastVote() []byte
+}
+
+// syncEvery is how many votes pass between two syncs of the record's own file. Nothing waits for those. They let the
+// node notice, after a power cut, that damage has cut the log short.
+const syncEvery = 16
+
 // Config is what a Signer needs.
 type Config struct {
 	FS   disk.FS
 	Dir  string
+	Log  Log
 	Sign func(message []byte) ([]byte, error) // with the node's key
 	// Prepare is called before each new signature, which is refused if it fails.
 	Prepare func(Position) error
@@ -33,10 +45,16 @@ type Config struct {
 
 // A Signer signs nothing that contradicts what the node signed before. Each vote is on disk before its
 // signature exists. It is for one goroutine at a time.
+//
+// A proposal that directly follows a vote is not recorded, which saves every block an fsync. Instead, a node that has
+// crashed gives up that turn. A run's first vote does not allow this, so a node that keeps crashing still has turns.
 type Signer struct {
-	config Config
-	file   vfs.File
-	record Record
+	config   Config
+	file     vfs.File
+	record   Record
+	proposed Position   // the last proposal that was not recorded
+	recorded int        // how many it has, since it was opened
+	synced   chan error // holds the result of the file's last sync, unless one is under way
 
 	// A node that precommitted a block must not vote for a rival at that height without good reason.
 	// Unless that lock was restored after a restart, nothing new is signed at that height.
@@ -52,11 +70,20 @@ func Open(config Config, record Record) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Signer{config: config, file: file, record: record}, nil
+	s := &Signer{config: config, file: file, record: record, synced: make(chan error, 1)}
+	s.synced <- nil
+	return s, nil
 }
 
-// Close closes the record's file.
-func (s *Signer) Close() error { return s.file.Close() }
+// Close leaves the last vote durable in the record's own file, so that the next run needs no log to know it.
+func (s *Signer) Close() error {
+	err := <-s.synced
+	if err == nil && s.recorded > 0 {
+		s.record.Logged, s.record.MayPropose = false, s.proposed.Compare(s.record.Last.At) > 0
+		err = cmp.Or(overwriteRecord(s.file, s.record), s.file.SyncData())
+	}
+	return errors.Join(err, s.file.Close())
+}
 
 // Record is what the node has signed so far.
 func (s *Signer) Record() Record { return s.record }
@@ -77,11 +104,11 @@ func (s *Signer) Sign(b Ballot, encode func(Ballot) []byte) ([]byte, error) {
 
 // permit makes a ballot the last one, durably, if it may be signed.
 func (s *Signer) permit(b Ballot) error {
-	lock := s.record.Lock.At
+	lock, followsVote := s.record.Lock.At, s.record.MayPropose && b.At.isProposalAfter(s.record.Last.At)
 	switch {
 	case s.config.Reckless():
 		return nil
-	case b.At.Compare(s.record.Last.At) <= 0:
+	case b.At.Compare(s.record.Last.At) <= 0 || b.At.Compare(s.proposed) <= 0 || followsVote && s.recorded == 0:
 		return errAlreadySigned
 	case b.At.Height <= s.record.SitOut || b.At.Height < s.config.Proved:
 		return errSittingOut
@@ -91,14 +118,41 @@ func (s *Signer) permit(b Ballot) error {
 	if err := s.config.Prepare(b.At); err != nil {
 		return err
 	}
+	if followsVote {
+		s.proposed = b.At
+		return nil
+	}
 	record := s.record
-	record.Last = b
+	record.Last, record.Logged, record.MayPropose = b, true, s.recorded > 0
 	if b.At.Step == Precommit && b.Block != (Choice{}) {
 		record.Lock, s.lockKnown = b, true
 	}
-	if err := overwriteRecord(s.file, record); err != nil {
+	if err := s.save(record); err != nil {
 		return fmt.Errorf("recording a vote: %w", err)
 	}
 	s.record = record
+	return nil
+}
+
+// save makes a record durable in the log, and then copies it to the file.
+func (s *Signer) save(record Record) error {
+	if err := s.config.Log.SaveVote(record.encode()); err != nil {
+		return err
+	}
+	if err := overwriteRecord(s.file, record); err != nil {
+		return err
+	}
+	if s.recorded == 0 { // Until the file is known to say Logged, a restart would not look in the log.
+		if err := s.file.SyncData(); err != nil {
+			return err
+		}
+	} else if s.recorded%syncEvery == 0 {
+		if err := <-s.synced; err != nil {
+			s.synced <- err
+			return err
+		}
+		go func() { s.synced <- s.file.SyncData() }()
+	}
+	s.recorded++
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/testkit/memlog"
 )
 
 // A signerRig is a signer on a disk that can lose power.
@@ -24,15 +25,15 @@ type signerRig struct {
 
 func newSignerRig(t *testing.T, record Record) *signerRig {
 	r := &signerRig{T: t, fs: vfs.NewCrashableMem()}
-	r.open(record)
+	r.open(record, memlog.Open(t, r.fs))
 	return r
 }
 
-func (r *signerRig) open(record Record) {
+func (r *signerRig) open(record Record, log Log) {
 	var err error
 	key := ed25519.NewKeyFromSeed(make([]byte, 32))
 	r.Signer, err = Open(Config{
-		FS: r.fs, Dir: "/engine", Sign: func(message []byte) ([]byte, error) { return ed25519.Sign(key, message), nil },
+		FS: r.fs, Dir: "/engine", Log: log, Sign: func(message []byte) ([]byte, error) { return ed25519.Sign(key, message), nil },
 		Prepare: func(Position) error { return nil }, Reckless: func() bool { return false },
 	}, record)
 	require.NoError(r, err)
@@ -40,11 +41,18 @@ func (r *signerRig) open(record Record) {
 
 func (r *signerRig) cutPower() {
 	r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{})
+	record, log := r.recall()
+	require.NotNil(r, record, "the last vote is lost")
+	r.open(*record, log)
+}
+
+func (r *signerRig) recall() (*Record, Log) {
+	log := memlog.Open(r.T, r.fs)
 	record, err := Read(r.fs, "/engine")
-	if record == nil {
-		r.Fatalf("the last vote is lost: %v", err)
-	}
-	r.open(*record)
+	require.NoError(r, err)
+	record, err = Recall(record, log, 0)
+	require.NoError(r, err)
+	return record, log
 }
 
 // sign asks for a vote for a block (0 for none), and expects the given error.

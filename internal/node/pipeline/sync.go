@@ -223,6 +223,9 @@ func (s *Session) save(ctx context.Context, unsaved <-chan protocol.Outcome, toS
 			}
 			s.metrics.Save.Since(start)
 		}
+		if err := s.engine.Secure(ctx, outcome.Height); err != nil {
+			return err
+		}
 		send(ctx, toSign, outcome)
 	}
 	return ctx.Err()

@@ -171,25 +171,28 @@ func (a *Archive) write(change func() error) error {
 }
 
 func (a *Archive) extend(records []byte, height uint64) error {
-	if a.lastSize >= a.volumeSize {
-		if err := a.begin(a.Height()+1, nil); err != nil {
-			return err
-		}
-	}
-	if _, err := a.last.WriteAt(records, a.lastSize); err != nil {
-		return err
-	}
-	if err := a.last.SyncData(); err != nil {
+	if err := a.writeBlocks(records); err != nil {
 		return err
 	}
 	if err := a.promise(height); err != nil {
 		return err
 	}
-	a.lastSize += int64(len(records))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.height = height
 	return nil
+}
+
+// writeBlocks durably adds records to the last volume, or begins the next with them.
+func (a *Archive) writeBlocks(records []byte) error {
+	if a.lastSize >= a.volumeSize {
+		return a.begin(a.Height()+1, records)
+	}
+	if _, err := a.last.WriteAt(records, a.lastSize); err != nil {
+		return err
+	}
+	a.lastSize += int64(len(records))
+	return a.last.SyncData()
 }
 
 // Close syncs the archive and lets go of its files.
