@@ -180,10 +180,15 @@ func unexported(cs *cmtconsensus.State, name string) reflect.Value {
 
 // noWAL keeps nothing. CometBFT writes each peer's message and each timeout to it before taking its lock
 // to act on them, which makes this the one place where the engine can be paused with that lock free.
-type noWAL struct{ beforeInput func() }
+type noWAL struct {
+	beforeInput func()
+	stepped     func(turn) // is called with the lock held
+}
 
 func (w noWAL) Write(entry cmtconsensus.WALMessage) error {
-	if _, locked := entry.(types.EventDataRoundState); !locked { // That one records a step, and is no input.
+	if step, ok := entry.(types.EventDataRoundState); ok {
+		w.stepped(turn{step.Height, step.Round})
+	} else {
 		w.beforeInput()
 	}
 	return nil

@@ -8,15 +8,21 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cosmos/gogoproto/proto"
 	"golang.org/x/time/rate"
 
+	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
+	"ferrowmere.coop/tallyline/internal/tempo"
 )
 
 // A session shows one link to CometBFT as a peer. CometBFT tracks what it has sent to a peer and sends
 // nothing twice, so a session that cannot take a message ends, and the next one starts afresh.
+//
+// Every vote and proposal goes straight from its signer to every peer. CometBFT's gossip would have each peer pass them
+// on too, so it is held back until the peer stalls, and is then free until the peer reaches the next height.
 type session struct {
 	notAService
 
@@ -25,9 +31,16 @@ type session struct {
 	values    sync.Map
 	height    atomic.Int64 // that the peer last said it was at
 	round     atomic.Int32 // likewise
+	tempo     *tempo.Meter
+	movedAt   atomic.Pointer[time.Time] // when the peer last took a step or voted
+	stalledAt atomic.Int64              // the last height at which it stalled
 
-	mu     sync.Mutex
-	queued [][]byte
+	handing sync.Mutex // held while CometBFT is given the peer's messages
+	early   []earlyMessage
+
+	mu       sync.Mutex
+	queued   [][]byte
+	queuedAt time.Time // of the first of those
 }
 
 // An envelope is one of CometBFT's messages, after the byte that names its channel.
@@ -39,7 +52,23 @@ func encodeEnvelope(channel byte, message proto.Message) []byte {
 func (s *session) queue(envelopes ...[]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(s.queued) == 0 {
+		s.queuedAt = time.Now()
+	}
 	s.queued = append(s.queued, envelopes...)
+}
+
+// flushOld sends what is queued if it has waited for chatterDelay. Otherwise it returns how much longer that is.
+func (s *session) flushOld() (left time.Duration) {
+	s.mu.Lock()
+	if len(s.queued) > 0 {
+		left = chatterDelay - time.Since(s.queuedAt)
+	}
+	s.mu.Unlock()
+	if left <= 0 {
+		s.flush()
+	}
+	return left
 }
 
 func (s *session) flush() {
@@ -58,10 +87,37 @@ func (s *session) flush() {
 func (s *session) Send(e p2p.Envelope) bool {
 	envelope := encodeEnvelope(e.ChannelID, e.Message)
 	time.Sleep(s.allowance.ReserveN(time.Now(), len(envelope)+gossipCharge).Delay())
-	s.queue(envelope)
-	s.flush()
+	if s.mayNeed(e) {
+		s.queue(envelope)
+		s.flush()
+	}
 	return s.IsRunning()
 }
+
+// mayNeed waits until the peer has stalled, or has passed the height of some gossip, and reports whether it has stalled.
+func (s *session) mayNeed(e p2p.Envelope) bool {
+	height := dueAt(e).height
+	if claim, ok := e.Message.(*cmtcons.VoteSetMaj23); ok {
+		height = claim.Height
+	}
+	if height == 0 {
+		return true
+	}
+	for began := time.Now(); s.height.Load() <= height; {
+		patience := s.tempo.Limits().Mend
+		left := patience - time.Since(later(began, *s.movedAt.Load()))
+		if left <= 0 || s.stalledAt.Load() == height {
+			s.stalledAt.Store(height)
+			return true
+		}
+		if !wake.Sleep(s.link.Context(), min(left, patience/2)) {
+			break
+		}
+	}
+	return false
+}
+
+func (s *session) moved() { s.movedAt.Store(new(time.Now())) }
 
 func (s *session) TrySend(e p2p.Envelope) bool { return s.Send(e) }
 func (s *session) ID() p2p.ID                  { return p2p.ID(hex.EncodeToString(s.link.Peer[:])) }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
@@ -21,14 +22,15 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
+	"ferrowmere.coop/tallyline/internal/tempo"
 )
 
 const (
 	redialAfter = 100 * time.Millisecond
 
-	// CometBFT tells every peer of every step it takes and every vote it sees. Such chatter waits
-	// this long for a message that matters, to share its write.
-	chatterDelay = 20 * time.Millisecond
+	// CometBFT tells every peer of every step it takes. Such chatter waits this long for a message that matters, to
+	// share its write.
+	chatterDelay = 80 * time.Millisecond
 
 	// Every vote and block part passes through CometBFT's one goroutine, so a peer is held to about
 	// ten times what an honest one sends. The unit is a byte.
@@ -56,6 +58,9 @@ type transport struct {
 	allowances map[peer.ID]*rate.Limiter
 	chatter    wake.Signal
 	awaitRoom  func(context.Context) // in CometBFT's queue
+	tempo      *tempo.Meter
+	turn       atomic.Pointer[turn] // that CometBFT is at
+	turned     wake.Signal
 
 	mu       sync.Mutex
 	sessions map[peer.ID]*session
@@ -65,7 +70,8 @@ type transport struct {
 func newTransport(mesh *peer.Mesh, topic peer.Topic, peers []peer.ID, reactor *cmtconsensus.Reactor, filter *filter, clock *clock, observe func(peer.ID, proto.Message)) *transport {
 	b := &transport{
 		mesh: mesh, topic: topic, reactor: reactor, filter: filter, clock: clock, observe: observe,
-		allowances: map[peer.ID]*rate.Limiter{}, chatter: wake.NewSignal(), sessions: map[peer.ID]*session{}, yielding: map[peer.ID]*peer.Link{},
+		allowances: map[peer.ID]*rate.Limiter{}, chatter: wake.NewSignal(), turned: wake.NewSignal(),
+		sessions: map[peer.ID]*session{}, yielding: map[peer.ID]*peer.Link{},
 	}
 	for _, id := range peers {
 		b.allowances[id] = newGossipAllowance()
@@ -83,8 +89,12 @@ func (b *transport) run(ctx context.Context) {
 	for id := range b.allowances {
 		go b.connect(ctx, id)
 	}
-	for b.chatter.Wait(ctx) && wake.Sleep(ctx, chatterDelay) {
-		b.each((*session).flush)
+	go b.handEarly(ctx)
+	for b.chatter.Wait(ctx) {
+		for left := chatterDelay; left > 0 && wake.Sleep(ctx, left); {
+			left = 0
+			b.each(func(s *session) { left = max(left, s.flushOld()) })
+		}
 	}
 }
 
@@ -122,7 +132,8 @@ func (b *transport) serve(ctx context.Context, link *peer.Link) {
 	if _, err := link.Receive(ctx); err != nil {
 		return
 	}
-	s := &session{link: link, allowance: newGossipAllowance()}
+	s := &session{link: link, allowance: newGossipAllowance(), tempo: b.tempo}
+	s.moved()
 	s.queue(b.timeNow())
 	b.add(s)
 	defer b.remove(s)
@@ -214,15 +225,19 @@ func (b *transport) dispatch(ctx context.Context, from *session, envelope []byte
 		return err
 	}
 	b.observe(from.link.Peer, message)
-	if step, ok := message.(*cmtcons.NewRoundStep); ok {
-		return noteStep(from, step, b.filter.genesis.InitialHeight)
-	}
-	if channel == cmtconsensus.DataChannel || channel == cmtconsensus.VoteChannel {
-		if b.awaitRoom(from.link.Context()); from.link.Err() != nil {
-			return from.link.Err()
+	switch m := message.(type) {
+	case *cmtcons.NewRoundStep:
+		return noteStep(from, m, b.filter.genesis.InitialHeight)
+	case *cmtcons.Vote:
+		if id, _ := nameOn(b.filter.genesis, m.Vote); id == from.link.Peer {
+			from.moved()
+		}
+	case *cmtcons.NewValidBlock:
+		if m.IsCommit { // It lacks a block that it knows to be decided.
+			from.stalledAt.Store(m.Height)
 		}
 	}
-	b.reactor.Receive(p2p.Envelope{Src: from, ChannelID: channel, Message: message})
+	b.hand(from, p2p.Envelope{Src: from, ChannelID: channel, Message: message}, len(envelope))
 	return nil
 }
 
@@ -259,9 +274,17 @@ func (b *transport) push(envelopes ...[]byte) {
 	})
 }
 
-// BroadcastAsync is how CometBFT sends its chatter.
+// BroadcastAsync is how CometBFT sends its chatter. Word of each vote that it has seen is dropped: that would only spare
+// this node a second copy, once it has stalled.
 func (b *transport) BroadcastAsync(e p2p.Envelope) {
+	if _, ok := e.Message.(*cmtcons.HasVote); ok {
+		return
+	}
 	envelope := encodeEnvelope(e.ChannelID, e.Message)
+	if block, ok := e.Message.(*cmtcons.NewValidBlock); ok && block.IsCommit {
+		b.push(envelope)
+		return
+	}
 	if step, ok := e.Message.(*cmtcons.NewRoundStep); ok && step.Step == uint32(cstypes.RoundStepNewHeight) {
 		now := b.timeNow() // A node that lags may not prevote for many heights.
 		b.each(func(s *session) { s.queue(now) })

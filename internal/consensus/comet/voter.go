@@ -126,15 +126,20 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	v.consensus.SetPrivValidator(v.validator)
 	// CometBFT's write-ahead log is off, and should stay so. It would restore a lock, but liars can fill it, and a block took
 	// four more flushes with it, counted from the code. The lock is saved instead (journal/saving-the-lock.md).
-	replaceWAL(v.consensus, noWAL{beforeInput: func() {
-		v.Host.AwaitDelivery(ctx)
-		v.pacer.keepUp(v.leftBehind())
-	}})
+	replaceWAL(v.consensus, noWAL{
+		stepped: func(now turn) { v.transport.entered(now) },
+		beforeInput: func() {
+			v.Host.AwaitDelivery(ctx)
+			v.pacer.keepUp(v.leftBehind())
+		},
+	})
 	recalled = v.resume(sign)
 	v.reactor = cmtconsensus.NewReactor(v.consensus, false)
 	v.reactor.SetLogger(logger)
 	topic := peer.Topic("order/" + current.ChainID)
 	v.transport = newTransport(v.Mesh, topic, v.peers(), v.reactor, &filter{genesis: v.genesis, misled: v.Misled}, v.clock, v.observe)
+	v.transport.tempo = v.Tempo
+	v.transport.turn.Store(&turn{v.consensus.Height, v.consensus.Round})
 	// A session that waited inside CometBFT for a paused engine would outlive its link, and keep a place in the mesh.
 	queue := unexported(v.consensus, "peerMsgQueue")
 	v.transport.awaitRoom = func(link context.Context) {

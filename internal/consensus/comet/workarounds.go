@@ -23,6 +23,7 @@ func noteStep(from *session, step *cmtcons.NewRoundStep, firstHeight int64) erro
 	if err := cmp.Or(message.ValidateBasic(), message.ValidateHeight(firstHeight)); err != nil {
 		return err
 	}
+	from.moved()
 	from.round.Store(step.Round)
 	from.height.Store(step.Height)
 	from.Get(types.PeerStateKey).(*cmtconsensus.PeerState).ApplyNewRoundStepMessage(message)
