@@ -214,6 +214,13 @@ func (p *pacer) patience(usual time.Duration, round int32) time.Duration {
 	return usual + p.extra(round)
 }
 
+// isAbsent reports whether a node has sent no vote in time for a whole lap, so that all honest nodes must be skipping it.
+func (p *pacer) isAbsent(id peer.ID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.prompt[id]+int64(len(p.ring)) <= p.overdue
+}
+
 // laggards is at most f nodes, those that have been silent longest first.
 func (p *pacer) laggards() []peer.ID {
 	p.mu.Lock()

@@ -33,6 +33,7 @@ type session struct {
 	round     atomic.Int32 // likewise
 	tempo     *tempo.Meter
 	movedAt   atomic.Pointer[time.Time] // when the peer last took a step or voted
+	proposed  atomic.Pointer[turn]      // of the last proposal that it sent
 	stalledAt atomic.Int64              // the last height at which it stalled
 
 	handing sync.Mutex // held while CometBFT is given the peer's messages

@@ -134,6 +134,7 @@ func (b *transport) serve(ctx context.Context, link *peer.Link) {
 	}
 	s := &session{link: link, allowance: newGossipAllowance(), tempo: b.tempo}
 	s.moved()
+	s.proposed.Store(new(turn))
 	s.queue(b.timeNow())
 	b.add(s)
 	defer b.remove(s)
@@ -223,6 +224,9 @@ func (b *transport) dispatch(ctx context.Context, from *session, envelope []byte
 	}
 	if err := b.filter.checkFrom(from.link.Peer, message); err != nil {
 		return err
+	}
+	if m, ok := message.(*cmtcons.Proposal); ok {
+		from.proposed.Store(&turn{m.Proposal.Height, m.Proposal.Round})
 	}
 	b.observe(from.link.Peer, message)
 	switch m := message.(type) {

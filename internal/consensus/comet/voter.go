@@ -5,7 +5,7 @@
 //	transport.go    carries CometBFT's messages, once filter.go has checked them
 //	app.go          fills this node's proposals, and decides whether to vote for those of others
 //	validator.go    dates each vote (clock.go) and has it signed, once the lock is saved (rounds.go)
-//	pace.go         grows the timeouts until a height is decided
+//	pace.go         grows the timeouts until a height is decided, and skips proposers that lag (with leap.go)
 //	stores.go       saves the decided block in the block log
 //
 // follow.go catches up with peers, report.go and witness.go hold what a starting node can prove from them, and
@@ -51,6 +51,10 @@ type Voter struct {
 	pacer     *pacer
 	clock     *clock
 	votedAt   atomic.Int64 // the height of its last vote in this run
+
+	ticker  cmtconsensus.TimeoutTicker
+	skipped atomic.Pointer[turn] // the last in which it voted for nothing without waiting for the proposer
+	mayLeap wake.Signal
 
 	ahead     map[peer.ID]wake.Signal // raised when that peer says that it is ahead
 	ingesting sync.Mutex
@@ -121,6 +125,8 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	executor := state.NewBlockExecutor(noStateStore{v.genesis.Validators}, logger, client, &cmtmempool.NopMempool{}, noEvidence, blocks)
 
 	v.consensus = cmtconsensus.NewState(v.pacer.timing, current, executor, blocks, v.Mempool, conflicts{v.genesis, v.Equivocated})
+	v.ticker, v.mayLeap = cmtconsensus.NewTimeoutTicker(), wake.NewSignal()
+	v.consensus.SetTimeoutTicker(v.ticker)
 	v.consensus.SetLogger(logger)
 	v.validator = &validator{sign, public, v.Chain.Epoch, v.consensus, v.clock, v.Parts.VoteTime, v.signed}
 	v.consensus.SetPrivValidator(v.validator)
@@ -228,6 +234,7 @@ func (v *Voter) work(ctx context.Context) {
 	v.Go(func() { v.transport.run(ctx) })
 	v.Mempool.Start(ctx, v.Go)
 	v.Go(func() { v.hurry(ctx) })
+	v.Go(func() { v.leap(ctx) })
 	v.Go(func() { v.Mempool.Flood(ctx, v.Parts.Flood) })
 	var followers sync.WaitGroup
 	for id, ahead := range v.ahead {
@@ -254,6 +261,10 @@ func (v *Voter) signed(b signer.Ballot, vote *cmtproto.Vote) {
 	v.transport.pushVote(vote)
 	v.pacer.voted(b)
 	v.votedAt.Store(b.At.Height)
+	if b.At.Step == signer.Prevote && b.Block == (signer.Choice{}) && v.pacer.skipping {
+		v.skipped.Store(&turn{b.At.Height, b.At.Round})
+		v.mayLeap.Raise()
+	}
 }
 
 // observe sees each message from a peer before CometBFT does.
@@ -263,6 +274,10 @@ func (v *Voter) observe(from peer.ID, message proto.Message) {
 		if id, ok := nameOn(v.genesis, m.Vote); ok && id == from {
 			v.Witness.note(from, m.Vote)
 			v.pacer.heard(from, m.Vote.Height)
+		}
+	case *cmtcons.Proposal:
+		if m.Proposal.Round > 0 {
+			v.mayLeap.Raise()
 		}
 	case *cmtcons.NewRoundStep:
 		if m.Height > v.decided()+2 {
