@@ -6,14 +6,10 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/testkit/committee"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 // One node is down, and the other six are three pairs that cannot reach each other. Each still reaches four.
 func TestLong_ACommandWaitsForNoHeartbeatThoughThreePairsAreApart(t *testing.T) {
-	if knownbug.Shown(t, 269, "still waits for a block") {
-		return
-	}
 	c := committee.Found(t, 7)
 	up := c.Nodes[:6]
 	for i, n := range up {

@@ -47,6 +47,7 @@ type lane struct {
 	holds   int // how many bundles, of any lane, it says it holds
 	relayCost
 	emptied int64 // the height in flight when it was last emptied
+	begun   int64 // the last height that its node is known to have begun; see Mempool.Begun
 }
 
 // nodeSet is a set of nodes, with a bit for each. A committee has at most 64.
@@ -285,8 +286,17 @@ func (p *lanes) sweep() {
 	p.notify()
 }
 
+func (p *lanes) begun(lane int, height int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.all[lane].begun = height
+	p.wake(lane)
+}
+
 func (p *lanes) wake(lane int) {
-	if len(p.ready) == 0 {
+	if _, top := p.log.Span(); p.all[lane].begun == top+1 && len(p.all[lane].entries) > 0 {
+		p.ready.Raise()
+	} else if len(p.ready) == 0 {
 		for range p.proposable(lane) {
 			p.ready.Raise()
 			return
