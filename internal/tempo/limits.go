@@ -12,6 +12,8 @@ type Measures struct {
 	Trip  time.Duration // the round trip within which it reaches a quorum
 	Flush time.Duration // an fsync of its own disk
 	Step  time.Duration // from its choice of a vote until it has a quorum's: the others' fsync, and one way
+	// Busy is how many commands the last block would have had, if each node had sent as many as an honest one did.
+	Busy int
 }
 
 const (
@@ -39,7 +41,7 @@ type Limits struct {
 	Skip     time.Duration // before it waits again for a proposer that wasted a turn
 
 	// In the mempool:
-	Batch       time.Duration // between two of its bundles, at least
+	Batch       time.Duration // between two of its bundles, or two announcements of those that it holds, at least
 	Spread      time.Duration // for a bundle to reach a quorum, before it sends fewer commands
 	LeaveToPeer time.Duration // for a peer's copy of a command to be sequenced, before it sends its own
 	Outbox      time.Duration // for room to send a command, before it refuses others
@@ -62,10 +64,13 @@ func For(m Measures) Limits {
 	step := max(min(max(m.Step, m.Flush+m.Trip/2), slowest)-usualStep, 0)
 	trip := max(min(m.Trip, slowest)-usualTrip, 0)
 	slack := 8*step + 3*trip
+	// A block costs every node some 30 signature checks and a hundred messages, however little is in it. So a busy
+	// committee makes fewer.
+	block := min(25*ms+time.Duration(m.Busy)*ms*2/5, 100*ms)
 	return Limits{
 		Measures: m,
 
-		Block:    25 * ms,
+		Block:    block,
 		Proposal: 300*ms + 2*step,
 		Bundles:  400*ms + 2*trip,
 		Vouched:  2000*ms + 2*trip,
@@ -74,7 +79,7 @@ func For(m Measures) Limits {
 		Mend:     120*ms + 2*step,
 		Skip:     10_000*ms + 4*slack,
 
-		Batch:       8 * ms,
+		Batch:       block / 3,
 		Spread:      250*ms + trip*3/2,
 		LeaveToPeer: 2000*ms + slack/2,
 		Outbox:      8000*ms + 4*trip,

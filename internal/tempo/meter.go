@@ -43,6 +43,9 @@ func (m *Meter) Stepped(took time.Duration) {
 	m.update(func() { m.measures.Step = medianWith(m.steps[:], took) })
 }
 
+// SetBusy takes Measures.Busy.
+func (m *Meter) SetBusy(commands int) { m.update(func() { m.measures.Busy = commands }) }
+
 func (m *Meter) update(change func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -21,8 +21,6 @@ const (
 	BundleTopic peer.Topic = "order/bundle"
 
 	relinkAfter = 100 * time.Millisecond
-	// announceEvery is the least time between two announcements to a peer of the bundles that this node holds.
-	announceEvery = 15 * time.Millisecond
 
 	// One peer may have a node hash, store or read this much a second. A message counts as at least minCharge.
 	peerBytesPerSecond = 64 << 20
@@ -253,6 +251,6 @@ func (x *exchange) tell(link *peer.Link) {
 			continue
 		}
 		link.Send(append([]byte{}, slices.Concat(bundle.EncodeDigests(names)...)...))
-		wake.Sleep(link.Context(), announceEvery)
+		wake.Sleep(link.Context(), x.lanes.tempo.Limits().Batch)
 	}
 }

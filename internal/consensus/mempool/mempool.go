@@ -120,6 +120,7 @@ func (m *Mempool) Judge(names []bundle.Digest) (fair bool, wait time.Duration) {
 func (m *Mempool) Decided(names []bundle.Digest, logged func()) {
 	m.exchange.check(m.lanes.restore(names))
 	logged()
+	m.lanes.tempo.SetBusy(m.lanes.usualCommands(names) * len(m.nodes))
 	m.outbox.sequenced(m.lanes.sequenced(names))
 }
 

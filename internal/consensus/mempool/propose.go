@@ -30,8 +30,23 @@ func (w weighing) add(b bundle.Label, everywhere bool) {
 }
 
 // usual is the most that a lane has, leaving out the f largest, which may be liars'.
-func (w weighing) usual() int {
-	return slices.Sorted(slices.Values(w.all))[len(w.all)-1-(len(w.all)-1)/3]
+func (w weighing) usual() int { return usualOf(w.all) }
+
+func usualOf(lanes []int) int {
+	return slices.Sorted(slices.Values(lanes))[len(lanes)-1-(len(lanes)-1)/3]
+}
+
+// usualCommands is how many commands the usual lane has in a block.
+func (p *lanes) usualCommands(names []bundle.Digest) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	commands := make([]int, len(p.all))
+	for _, name := range names {
+		if e := p.entries[name]; e != nil {
+			commands[e.Lane] += e.Load.Commands
+		}
+	}
+	return usualOf(commands)
 }
 
 // proposable yields the bundles of a lane that this node would propose. It needs the lock held.
