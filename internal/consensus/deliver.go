@@ -33,7 +33,7 @@ func (r *run) AwaitDelivery(ctx context.Context) {
 	r.blockDelivered.Raise() // CometBFT and a follower may both be waiting.
 }
 
-// deliverAll passes blocks from the block log to the node, and prunes behind it.
+// deliverAll passes blocks from the block log to the node.
 func (r *run) deliverAll(ctx context.Context, deliver func(Block) error) error {
 	for ctx.Err() == nil {
 		height := r.delivered.Load() + 1
@@ -59,7 +59,15 @@ func (r *run) deliverAll(ctx context.Context, deliver func(Block) error) error {
 		}
 		r.delivered.Store(height)
 		r.blockDelivered.Raise()
-		if err := r.prune(min(height, r.released.Load())); err != nil {
+		r.mayPrune.Raise()
+	}
+	return nil
+}
+
+// pruneAll prunes the block log behind the deliveries. That takes fsyncs, for which no block should wait.
+func (r *run) pruneAll(ctx context.Context) error {
+	for r.mayPrune.Wait(ctx) {
+		if err := r.prune(min(r.delivered.Load(), r.released.Load())); err != nil {
 			return comet.DiskFailed(err)
 		}
 	}

@@ -132,6 +132,7 @@ type run struct {
 	delivered      atomic.Int64
 	blockDecided   wake.Signal
 	blockDelivered wake.Signal
+	mayPrune       wake.Signal
 }
 
 // Run takes part in the chain, and passes each block above the height after to deliver, in order.
@@ -140,7 +141,7 @@ type run struct {
 func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &run{Config: e.config, released: &e.released, fail: fail, blockDecided: wake.NewSignal(), blockDelivered: wake.NewSignal()}
+	r := &run{Config: e.config, released: &e.released, fail: fail, blockDecided: wake.NewSignal(), blockDelivered: wake.NewSignal(), mayPrune: wake.NewSignal()}
 	r.delivered.Store(int64(after))
 	remembered, err := r.open()
 	if err != nil {
@@ -157,6 +158,7 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 	// Peers are answered from now on: after a restart of all nodes, each waits for the others' reports.
 	defer r.mempool.Serve(ReportTopic, r.answer)()
 	r.workers.Go(func() { fail(r.deliverAll(ctx, deliver)) })
+	r.workers.Go(func() { fail(r.pruneAll(ctx)) })
 	r.workers.Go(func() { r.followTrips(ctx) })
 
 	config := comet.Config{

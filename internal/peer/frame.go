@@ -155,7 +155,7 @@ func (w *writer) message(p *queuedMessage) bool {
 			due = time.Now().Add(max(time.Until(due), -paceSlack) + quantum*time.Second/time.Duration(p.pace))
 			await(w, time.After(time.Until(due)), nil)
 		}
-		if w.reserved == 0 && !w.reserve(w.uplink.flowOf(w.Link, p.reply)) {
+		if w.reserved == 0 && !w.reserve(p.reply) {
 			return false
 		}
 		size := min(len(rest), w.reserved)
@@ -170,7 +170,8 @@ func (w *writer) message(p *queuedMessage) bool {
 }
 
 // reserve waits until the uplink has room for another quantum: in the flow's window, or to spare.
-func (w *writer) reserve(s *flow) bool {
+func (w *writer) reserve(reply bool) bool {
+	s := w.uplink.flowOf(w.Link, reply)
 	if _, ok := await(w, s.turn, nil); !ok {
 		return false
 	}
@@ -183,7 +184,9 @@ func (w *writer) reserve(s *flow) bool {
 		w.nonces <- m // It has room for every place that this link can hold.
 		w.frame(nonceFrame, m.number)
 	}
-	w.reserved = quantum
+	if w.reserved = quantum; inWindow && !reply {
+		w.reserved = w.uplink.placeSize(w.liveness.peer)
+	}
 	return ok
 }
 

@@ -185,6 +185,12 @@ func (m *Mesh) SetPeersAndSeeds(addresses, seeds map[ID]string) {
 // SetCommittee names the peers of whom at most a third lie or are away. Only they are timed, to pace the uplink.
 func (m *Mesh) SetCommittee(ids []ID) { m.committee.Store(&ids) }
 
+// seatedPeers lists the peers that are in the committee.
+func (m *Mesh) seatedPeers() []ID {
+	seated := m.committee.Load()
+	return slices.DeleteFunc(m.Peers(), func(id ID) bool { return seated != nil && !slices.Contains(*seated, id) })
+}
+
 // Invite lets a node that is not a peer connect for a while, or for longer if it may already. It is neither dialled nor broadcast to.
 func (m *Mesh) Invite(id ID, duration time.Duration) {
 	m.mu.Lock()

@@ -42,10 +42,7 @@ func answerProbes(link *Link) {
 
 // send probes each peer that owes no answer. The links last until ctx ends.
 func (p *probes) send(ctx context.Context) {
-	ids := p.mesh.Peers()
-	if seated := p.mesh.committee.Load(); seated != nil {
-		ids = slices.DeleteFunc(ids, func(id ID) bool { return !slices.Contains(*seated, id) })
-	}
+	ids := p.mesh.seatedPeers()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for id, r := range p.peers {

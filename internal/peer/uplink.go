@@ -25,6 +25,9 @@ const (
 	firstSpare = 3 << 20
 	mostSpare  = 1 << 30
 
+	// The windows and the target for the queue suit round trips of up to nearTrip, and stretch in proportion beyond it.
+	nearTrip, mostStretch = 50 * time.Millisecond, 8
+
 	// restAfter is how long the spare rate goes unused before the probes stop.
 	restAfter = 5 * time.Second
 )
@@ -44,6 +47,8 @@ type uplink struct {
 
 	wanted chan struct{} // holds a token once a spare quantum has been taken
 	taken  atomic.Int64  // spare bytes, since the rate was last set
+	// stretch is how many times nearTrip the round trip to a quorum was, when the windows were last too small.
+	stretch atomic.Int64
 
 	flows sync.Map // of *flow, by flowKey
 }
@@ -65,6 +70,7 @@ func (s *flow) release() { s.window <- true }
 func startUplink(m *Mesh) *uplink {
 	u := &uplink{mesh: m, spare: make(chan bool), pace: rate.NewLimiter(0, 0), wanted: make(chan struct{}, 1)}
 	u.setRate(firstSpare)
+	u.stretch.Store(1)
 	m.acceptors[probeTopic] = answerProbes
 	m.running.Go(func() { u.handOut(m.ctx) })
 	m.running.Go(func() {
@@ -94,6 +100,13 @@ func (u *uplink) flowOf(l *Link, reply bool) *flow {
 	}
 	return s.(*flow)
 }
+
+// placeSize is how many bytes a place in a window of messages to a peer stands for.
+func (u *uplink) placeSize(to *peerLiveness) int {
+	return quantum * int(min(u.stretch.Load(), stretchOf(to.trips.shortest())))
+}
+
+func stretchOf(trip time.Duration) int64 { return int64(min(max(trip/nearTrip, 1), mostStretch)) }
 
 // handOut offers spare quanta. Waiters on a channel are served in order, so the flows take turns.
 func (u *uplink) handOut(ctx context.Context) {
@@ -127,6 +140,8 @@ func (u *uplink) govern(ctx context.Context) {
 	probes, control := &probes{mesh: u.mesh, peers: map[ID]*probe{}}, controller{}
 	for lastUsed := time.Now(); time.Since(lastUsed) < restAfter; {
 		probes.send(ctx)
+		stretch := stretchOf(u.mesh.QuorumTrip(append(u.mesh.seatedPeers(), u.mesh.Self())))
+		u.stretch.Store(stretch)
 		began := time.Now()
 		if throttle.Sleep(ctx, probes.roundTrip()) != nil {
 			return
@@ -137,7 +152,7 @@ func (u *uplink) govern(ctx context.Context) {
 		}
 		if queue, known := probes.queue(); known && used > 0 {
 			// A rate that is not being used has not been put to the test, and so must not grow.
-			if current, change := float64(u.pace.Limit()), control.change(queue); change < 1 || used > current/2 {
+			if current, change := float64(u.pace.Limit()), control.change(queue/time.Duration(stretch)); change < 1 || used > current/2 {
 				u.setRate(current * change)
 			}
 		}
