@@ -37,6 +37,7 @@ type Limits struct {
 	Vouched  time.Duration // more, for bundles that f+1 peers hold
 	Vote     time.Duration // for more prevotes, if the first 2f+1 differ
 	Late     time.Duration // after a block is decided, before a vote for it counts as late
+	Prompt   time.Duration // for a node's proposals on average, before it is skipped
 	Mend     time.Duration // for a peer to get on by itself, before it is sent what it may lack
 	Skip     time.Duration // before it waits again for a proposer that wasted a turn
 
@@ -76,6 +77,7 @@ func For(m Measures) Limits {
 		Vouched:  2000*ms + 2*trip,
 		Vote:     50*ms + step,
 		Late:     150*ms + step,
+		Prompt:   80*ms + step*3/2,
 		Mend:     120*ms + 2*step,
 		Skip:     10_000*ms + 4*slack,
 

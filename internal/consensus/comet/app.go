@@ -92,6 +92,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	if proposer == a.config.Mesh.Self() && a.consensus.Proposal != nil {
 		a.transport.pushProposal(a.consensus.Proposal, a.consensus.ProposalBlockParts)
 	}
+	a.pacer.proposed(turn{req.Height, round})
 	names, ok := bundle.DecodeDigests(req.Txs)
 	ok = ok && len(names) <= bundle.MaxBlock.Bundles && (a.wasBacked(req.Hash) || a.mayBack(names, proposer, req.Time)) && a.await(names, proposer, round)
 	if ok {

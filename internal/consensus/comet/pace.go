@@ -28,7 +28,7 @@ const (
 // that its block's time was stale, and no command could go in it.
 //
 // Nodes take turns to propose, so with fixed timeouts a dead or slow node would stall every lap of turns. A node
-// therefore skips a proposer whose votes are missing or late, that has just proposed nothing usable, or that it has
+// therefore skips a proposer whose votes or proposals are late, that has just proposed nothing usable, or that it has
 // caught lying. Timeouts have no bearing on safety. Nor can skipping stop progress or shut out a node's commands: at
 // most f nodes are skipped, only in a height's first lap, and every proposer includes every node's bundles.
 type pacer struct {
@@ -40,14 +40,16 @@ type pacer struct {
 	caught func(peer.ID) bool   // may be nil
 	pause  func() time.Duration // likewise
 
-	began      time.Time     // the current height
-	paused     time.Duration // before it began
-	skipping   bool          // the current round's proposer is being skipped
-	behind     bool          // an honest node has left the current round
-	closing    time.Duration // the wait that ends a round, unless this node is behind
-	setbacks   int           // heights that needed a second round, less those that did not; at most a lap
-	prevotedAt time.Time     // when this node last prevoted
-	choseAt    time.Time     // when it last began to sign a precommit, at this height
+	began        time.Time     // the current height
+	paused       time.Duration // before it began
+	skipping     bool          // the current round's proposer is being skipped
+	behind       bool          // an honest node has left the current round
+	closing      time.Duration // the wait that ends a round, unless this node is behind
+	setbacks     int           // heights that needed a second round, less those that did not; at most a lap
+	prevotedAt   time.Time     // when this node last prevoted
+	choseAt      time.Time     // when it last began to sign a precommit, at this height
+	awaited      turn          // the last whose proposal it waited for
+	awaitedSince time.Time
 
 	mu      sync.Mutex
 	backoff int         // steps of growth that a height starts with; only the consensus goroutine writes it
@@ -55,7 +57,7 @@ type pacer struct {
 	recent  []decidedAt // too recently for a vote to be late
 	overdue int64       // the highest height at which a vote would now be late
 	prompt  map[peer.ID]int64
-	skipped map[peer.ID]time.Time
+	conduct map[peer.ID]conduct
 }
 
 type decidedAt struct {
@@ -76,7 +78,7 @@ func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration
 	c.PeerGossipSleepDuration, c.PeerQueryMaj23SleepDuration = 40*time.Millisecond, 200*time.Millisecond
 	return &pacer{
 		timing: c, ring: ring, first: first, self: self, closing: tempo.Least.Vote, tempo: new(tempo.Meter),
-		prompt: map[peer.ID]int64{}, skipped: map[peer.ID]time.Time{},
+		prompt: map[peer.ID]int64{}, conduct: map[peer.ID]conduct{},
 	}
 }
 
@@ -198,7 +200,28 @@ func (p *pacer) keepUp(behind bool) {
 func (p *pacer) skip(id peer.ID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.skipped[id] = time.Now().Add(p.tempo.Limits().Skip)
+	c := p.conduct[id]
+	c.skipped = later(c.skipped, time.Now().Add(p.tempo.Limits().Skip))
+	p.conduct[id] = c
+}
+
+// awaitProposal notes that CometBFT has begun to wait for a turn's proposal.
+func (p *pacer) awaitProposal(at turn) { p.awaited, p.awaitedSince = at, time.Now() }
+
+// proposed notes that a turn's proposal has come. It may have come before it was waited for.
+func (p *pacer) proposed(at turn) {
+	var waited time.Duration
+	if p.skipping {
+		return
+	} else if p.awaited == at {
+		waited = time.Since(p.awaitedSince)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	id := p.proposer(at.height, at.round)
+	c := p.conduct[id]
+	c.proposed(waited, p.tempo.Limits())
+	p.conduct[id] = c
 }
 
 func (p *pacer) expect(height int64, round int32) {
@@ -214,11 +237,12 @@ func (p *pacer) patience(usual time.Duration, round int32) time.Duration {
 	return usual + p.extra(round)
 }
 
-// isAbsent reports whether a node has sent no vote in time for a whole lap, so that all honest nodes must be skipping it.
+// isAbsent reports whether a node has sent no vote in time for a whole lap, or has kept proposing late. The other
+// honest nodes are then sure to be skipping it too.
 func (p *pacer) isAbsent(id peer.ID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.prompt[id]+int64(len(p.ring)) <= p.overdue
+	return p.prompt[id]+int64(len(p.ring)) <= p.overdue || time.Now().Before(p.conduct[id].tardy)
 }
 
 // laggards is at most f nodes, those that have been silent longest first.
@@ -227,7 +251,7 @@ func (p *pacer) laggards() []peer.ID {
 	defer p.mu.Unlock()
 	p.age()
 	laggards := slices.DeleteFunc(slices.Clone(p.ring), func(id peer.ID) bool {
-		return id == p.self || p.prompt[id] >= p.overdue && time.Now().After(p.skipped[id]) && (p.caught == nil || !p.caught(id))
+		return id == p.self || p.prompt[id] >= p.overdue && time.Now().After(p.conduct[id].skipped) && (p.caught == nil || !p.caught(id))
 	})
 	slices.SortStableFunc(laggards, func(a, b peer.ID) int {
 		return cmp.Compare(min(p.prompt[a], p.overdue), min(p.prompt[b], p.overdue))

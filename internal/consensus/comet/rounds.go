@@ -182,12 +182,12 @@ func unexported(cs *cmtconsensus.State, name string) reflect.Value {
 // to act on them, which makes this the one place where the engine can be paused with that lock free.
 type noWAL struct {
 	beforeInput func()
-	stepped     func(turn) // is called with the lock held
+	stepped     func(at turn, step string) // is called with the lock held
 }
 
 func (w noWAL) Write(entry cmtconsensus.WALMessage) error {
 	if step, ok := entry.(types.EventDataRoundState); ok {
-		w.stepped(turn{step.Height, step.Round})
+		w.stepped(turn{step.Height, step.Round}, step.Step)
 	} else {
 		w.beforeInput()
 	}

@@ -22,6 +22,7 @@ import (
 
 	abcicli "github.com/cometbft/cometbft/abci/client"
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtmempool "github.com/cometbft/cometbft/mempool"
@@ -133,7 +134,11 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	// CometBFT's write-ahead log is off, and should stay so. It would restore a lock, but liars can fill it, and a block took
 	// four more flushes with it, counted from the code. The lock is saved instead (journal/saving-the-lock.md).
 	replaceWAL(v.consensus, noWAL{
-		stepped: func(now turn) { v.transport.entered(now) },
+		stepped: func(now turn, step string) {
+			if v.transport.entered(now); step == cstypes.RoundStepPropose.String() {
+				v.pacer.awaitProposal(now)
+			}
+		},
 		beforeInput: func() {
 			v.Host.AwaitDelivery(ctx)
 			v.pacer.keepUp(v.leftBehind())
