@@ -68,7 +68,8 @@ type Config struct {
 	Equivocated func(peer.ID)
 	// Misled, if set, is told who sent each block or vote that no honest node would have passed on.
 	Misled func(peer.ID)
-	// Caught, if set, says whether a peer has lately been proved to lie. Its proposals are not waited for.
+	// Caught, if set, says whether a peer has lately been proved to lie. Its proposals are not waited for,
+	// and few of its bundles are proposed.
 	Caught func(peer.ID) bool
 	// Pause, if set, is how much longer than usual to wait after a block. It must not block, and must say about the same at every node.
 	Pause func() time.Duration

@@ -30,7 +30,7 @@ func (p *lanes) carries(key uint64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	e := p.carriers[key]
-	return e != nil && p.available(e.Digest) && !p.all[e.Lane].isCostly()
+	return e != nil && p.available(e.Digest) && !p.all[e.Lane].isCostly() && !p.caught(e.Lane)
 }
 
 // room is how many more bytes this node may start to spread. There is none while a bundle is long overdue.

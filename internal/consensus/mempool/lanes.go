@@ -25,6 +25,7 @@ var maxQueued = bundle.MaxWaiting.Plus(bundle.MaxWaiting)
 type lanes struct {
 	log          *blocklog.Log
 	tempo        *tempo.Meter
+	caught       func(lane int) bool
 	self, faults int
 	ready        wake.Signal // raised when there is something to propose
 
@@ -69,7 +70,7 @@ func newLanes(log *blocklog.Log, nodes, self int) *lanes {
 	p := &lanes{
 		log: log, self: self, faults: (nodes - 1) / 3, ready: wake.NewSignal(),
 		entries: map[bundle.Digest]*entry{}, holders: map[bundle.Digest]nodeSet{}, changed: make(chan struct{}),
-		carriers: map[uint64]*entry{}, mostUnspread: bundle.MaxWaiting.Bytes,
+		carriers: map[uint64]*entry{}, mostUnspread: bundle.MaxWaiting.Bytes, caught: func(int) bool { return false },
 	}
 	for range nodes {
 		p.all = append(p.all, &lane{relayCost: newRelayCost()})

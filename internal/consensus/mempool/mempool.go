@@ -27,7 +27,8 @@ type Config struct {
 	Log        *blocklog.Log
 	Outbox     *Outbox
 	Tempo      *tempo.Meter
-	DiskFailed func(error) // is told when the log cannot be written
+	DiskFailed func(error)        // is told when the log cannot be written
+	Caught     func(peer.ID) bool // says whether a peer has lately been proved to lie; may be nil
 }
 
 // A Mempool is one node's bundles that are not yet in a block, and the exchange of them with its peers.
@@ -42,6 +43,9 @@ type Mempool struct {
 func New(c Config) *Mempool {
 	p := newLanes(c.Log, len(c.Nodes), slices.Index(c.Nodes, c.Self))
 	p.tempo = c.Tempo
+	if c.Caught != nil {
+		p.caught = func(lane int) bool { return lane != p.self && c.Caught(c.Nodes[lane]) }
+	}
 	return &Mempool{c.Nodes, c.Log, c.Outbox, p, newExchange(c.Mesh, p, c.Nodes, c.DiskFailed)}
 }
 

@@ -52,7 +52,7 @@ func (p *lanes) usualCommands(names []bundle.Digest) int {
 // proposable yields the bundles of a lane that this node would propose. It needs the lock held.
 func (p *lanes) proposable(lane int) iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
-		for _, e := range p.all[lane].entries {
+		for _, e := range p.affordable(lane) {
 			if p.available(e.Digest) && !yield(e) {
 				return
 			}

@@ -55,11 +55,27 @@ func (p *lanes) relayed(name bundle.Digest) {
 	}
 }
 
-// spendLeeway charges each lane for what it had in a decided block beyond the usual.
+// affordable is a lane's bundles. If its node has been caught lying, it is only as many as the lane has earned, since
+// every node must check and store each. Its devices ask other nodes.
+func (p *lanes) affordable(lane int) []*entry {
+	l := p.all[lane]
+	if len(l.entries) == 0 || !p.caught(lane) {
+		return l.entries
+	}
+	count := 0
+	for left := int(l.earned.Tokens()); count < len(l.entries) && l.entries[count].Load.Bytes <= left; count++ {
+		left -= l.entries[count].Load.Bytes
+	}
+	return l.entries[:count]
+}
+
+// spendLeeway charges each lane for what it had in a decided block beyond the usual, and a liar's lane for all that it had.
 func (p *lanes) spendLeeway(w weighing) {
 	usual := w.usual()
 	for i, l := range p.all {
-		if l.isCostly() && w.scarce[i] > usual {
+		if w.all[i] > 0 && p.caught(i) {
+			l.earned.AllowN(time.Now(), min(w.all[i], int(l.earned.Tokens())))
+		} else if l.isCostly() && w.scarce[i] > usual {
 			l.earned.AllowN(time.Now(), min(w.scarce[i]-usual, l.leeway()))
 		}
 	}
