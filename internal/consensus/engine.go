@@ -159,7 +159,7 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 	defer r.mempool.Serve(ReportTopic, r.answer)()
 	r.workers.Go(func() { fail(r.deliverAll(ctx, deliver)) })
 	r.workers.Go(func() { fail(r.pruneAll(ctx)) })
-	r.workers.Go(func() { r.followTrips(ctx) })
+	r.workers.Go(func() { r.tuneMesh(ctx) })
 
 	config := comet.Config{
 		Dir: r.Dir, Key: r.Key, Chain: r.Chain, Heartbeat: r.Heartbeat, Mesh: r.Mesh, Log: r.Log, Parts: r.Parts,
@@ -174,10 +174,11 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 	return cmp.Or(r.saveFirstBlock(), context.Cause(ctx))
 }
 
-// followTrips keeps the tempo up to date with the round trip to a quorum.
-func (r *run) followTrips(ctx context.Context) {
+// tuneMesh keeps the tempo up to date with the round trip to a quorum, and the mesh with the tempo.
+func (r *run) tuneMesh(ctx context.Context) {
 	for ; ctx.Err() == nil; wake.Sleep(ctx, 250*time.Millisecond) {
 		r.Tempo.SetTrip(r.Mesh.QuorumTrip(r.Chain.Nodes))
+		r.Mesh.SetLinger(r.Tempo.Limits().Linger)
 	}
 }
 

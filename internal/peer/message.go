@@ -36,6 +36,16 @@ func (m *Mesh) SendAndWait(to ID, topic Topic, message []byte) {
 	}
 }
 
+// AllowLinger names the topics whose messages are many, small and not urgent. It applies to links that are opened later.
+func (m *Mesh) AllowLinger(topics ...Topic) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lingering = topics
+}
+
+// SetLinger sets the least time between two writes on a link of those topics, so that messages share them.
+func (m *Mesh) SetLinger(linger time.Duration) { m.linger.Store(int64(linger)) }
+
 // Broadcast sends a message to every peer.
 func (m *Mesh) Broadcast(topic Topic, message []byte) {
 	for _, id := range m.Peers() {

@@ -48,6 +48,8 @@ type Limits struct {
 	Outbox      time.Duration // for room to send a command, before it refuses others
 	StuckLane   time.Duration // for a block to make room in a peer's full lane, before it empties that
 
+	Linger time.Duration // for more messages about queries, to share a write to a peer
+
 	// In the pipeline:
 	Remind       time.Duration // for a certificate, before it sends its vote again
 	Lead         time.Duration // for a certificate, before it takes no more blocks
@@ -86,6 +88,8 @@ func For(m Measures) Limits {
 		LeaveToPeer: 2000*ms + slack/2,
 		Outbox:      8000*ms + 4*trip,
 		StuckLane:   10_000*ms + slack,
+
+		Linger: (block - 25*ms) / 5,
 
 		Remind:       200*ms + 2*step,
 		Lead:         1000*ms + 4*step,
