@@ -74,18 +74,18 @@ func For(m Measures) Limits {
 		Measures: m,
 
 		Block:    block,
-		Proposal: 300*ms + 2*step,
+		Proposal: 300*ms + step*9/4,
 		Bundles:  400*ms + 2*trip,
 		Vouched:  2000*ms + 2*trip,
 		Vote:     50*ms + step,
 		Late:     150*ms + step,
 		Prompt:   80*ms + step*3/2,
-		Mend:     120*ms + 2*step,
+		Mend:     120*ms + step*5/4,
 		Skip:     10_000*ms + 4*slack,
 
 		Batch:       block / 3,
 		Spread:      250*ms + trip*3/2,
-		LeaveToPeer: 2000*ms + slack/2,
+		LeaveToPeer: 2000*ms + slack*3/4,
 		Outbox:      8000*ms + 4*trip,
 		StuckLane:   10_000*ms + slack,
 

@@ -1,8 +1,8 @@
-Status: open
+Status: fixed
 
 Found by: the tester of the operator's tools, at 820dc5dc.
 
-# 269: With broken links and a node down, a sync can wait 15 to 30 s
+# 269: With broken links and a node down, a sync could wait 15 to 30 s
 
 It costs time, and no wrong answer. It needs so many broken links that no five running nodes all reach each other.
 
@@ -22,8 +22,7 @@ and the rules for fetching and relaying count on three. These were only weighed:
 | Begin a block for fewer holders, and propose as now | A bundle whose maker died while sending it would call for empty blocks without end. |
 | Pass on bundles, or word of who holds them | It is a new message between nodes, which liars could use too. |
 
-None is both small and plainly safe, and a mistake here could stop a sound committee.
+**Fix.** The first idea, with the maker's own vote as the call. A node begins a height if it holds a waiting bundle whose maker has voted there for no block. A maker that has died casts no more votes, so it calls for no more blocks,
+and a liar could already call for one with an empty bundle. What may be proposed is unchanged, and there is no new message. Up to six empty blocks pass before the maker's turn.
 
-**Until then.** Mend the links that `status` names, or start the node that is down.
-
-**Test.** `TestLong_ACommandWaitsForNoHeartbeatThoughThreePairsAreApart` in `internal/consensus`, expected to fail.
+**Tests.** `TestLong_ACommandWaitsForNoHeartbeatThoughThreePairsAreApart` in `internal/consensus`, and `TestAHeightBeginsOnceTheMakerOfAWaitingBundleHasBegunIt` in its `mempool`.

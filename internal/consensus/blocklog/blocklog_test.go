@@ -94,3 +94,28 @@ func TestRunsThatWriteNothingLeaveNoFiles(t *testing.T) {
 	require.Equal(t, votedFor.Data, l.Bundle(votedFor.Digest))
 	require.Equal(t, [][]byte{[]byte("locked")}, l.RoundStates())
 }
+
+// A node that only follows the others may prune many files without voting.
+func TestTheLastVoteOutlivesItsFile(t *testing.T) {
+	fsys := vfs.NewCrashableMem()
+	l := memlog.Open(t, fsys)
+	require.NoError(t, l.SaveVote([]byte("long ago")))
+	for height := int64(1); height <= 60; height++ {
+		require.NoError(t, errors.Join(l.Add(memlog.BlockOf(height)), l.Prune(height), disk.SyncFolder(fsys, "/chain")))
+		require.Equal(t, []byte("long ago"), memlog.Open(t, fsys.CrashClone(vfs.CrashCloneCfg{})).LastVote())
+	}
+	require.Nil(t, l.At(1))
+}
+
+func TestAVoteIsNeverDurableWithoutTheBlockBefore(t *testing.T) {
+	fsys := vfs.NewCrashableMem()
+	l := memlog.Open(t, fsys)
+	for height := int64(1); height <= 20; height++ {
+		require.NoError(t, l.Add(memlog.BlockOf(height)))
+		if height%3 == 0 {
+			require.NoError(t, l.SaveVote([]byte{byte(height)}))
+			base, top := memlog.Open(t, fsys.CrashClone(vfs.CrashCloneCfg{})).Span()
+			require.Equal(t, [2]int64{1, height}, [2]int64{base, top})
+		}
+	}
+}

@@ -108,3 +108,30 @@ func TestAProposerThatWasCaughtLyingIsSkipped(t *testing.T) {
 		require.Equal(t, round == 2, p.skipping, "round %d", round)
 	}
 }
+
+func TestAProposerThatIsAlwaysJustInTimeIsSkippedForLongerAndLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ring := []peer.ID{{0}, {1}, {2}, {3}}
+		p, height := newPacer(ring, 1, ring[0], time.Second), int64(0)
+		// waited plays some laps, and adds up the waits for the last node's proposals.
+		waited := func(laps int, takes func(lap int) time.Duration) (total time.Duration) {
+			for lap := range laps {
+				height += int64(len(ring))
+				if p.expect(height, 0); !p.skipping {
+					p.awaitProposal(turn{height, 0})
+					time.Sleep(takes(lap))
+					p.proposed(turn{height, 0})
+					total += takes(lap)
+				}
+				time.Sleep(200 * time.Millisecond)
+			}
+			return total
+		}
+		late := proposalPatience - time.Millisecond
+		seldom := func(lap int) time.Duration { return late * time.Duration(1-min(lap%10, 1)) }
+		require.Equal(t, 10*late, waited(100, seldom), "a node that is late now and then keeps its turns")
+		require.LessOrEqual(t, waited(1500, func(int) time.Duration { return late }), 7*late)
+		time.Sleep(tempo.Least.Skip << mostStrikes)
+		require.Equal(t, 100*time.Millisecond, waited(100, func(int) time.Duration { return time.Millisecond }))
+	})
+}

@@ -341,3 +341,58 @@ func TestAProposerCannotFillTheDiskWithCopiesOfOldBundles(t *testing.T) {
 	}
 	require.True(t, m.Overdrawn(nodes[3]))
 }
+
+func TestANodeWhoseQuorumIsFarKeepsItsWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trip = 600 * time.Millisecond
+		p, b := lanesOfSeven(t), memlog.BundleIn(0, 1, leastUnspread)
+		p.tempo = new(tempo.Meter)
+		p.tempo.SetTrip(trip)
+		offer(p, b, 1, 2, 3)
+		time.Sleep(trip)
+		require.Positive(t, p.room())
+		offer(p, b, 4)
+		require.Equal(t, bundle.MaxWaiting.Bytes, p.room())
+	})
+}
+
+func TestTwoFloodsDoNotMakeACommitteeSeemBusy(t *testing.T) {
+	p := lanesOfSeven(t)
+	for lane, commands := range []int{1, 2, 3, 0, 0, 256, 256} {
+		offer(p, memlog.BundleIn(lane, commands, 1), allPeers...)
+	}
+	require.Equal(t, 3, p.usualCommands(namesOf(p.choose(1, false))))
+}
+
+func TestALiarsLaneIsSlowedButNotShutOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds, size = 20, 32 << 10
+		p, sequenced := lanesOfSeven(t), map[int]int{}
+		p.caught = func(lane int) bool { return lane == 6 }
+		for range seconds * 10 {
+			offer(p, memlog.BundleIn(1, 1, size), allPeers...)
+			offer(p, memlog.BundleIn(6, 1, size), allPeers...)
+			chosen := p.choose(1, false)
+			for _, b := range chosen {
+				sequenced[b.Lane] += size
+			}
+			p.sequenced(namesOf(chosen))
+			time.Sleep(time.Second / 10)
+		}
+		require.Equal(t, seconds*10*size, sequenced[1])
+		require.InDelta(t, leeway+seconds*leewayPerSecond, sequenced[6], 2*size)
+	})
+}
+
+func TestAHeightBeginsOnceTheMakerOfAWaitingBundleHasBegunIt(t *testing.T) {
+	p := lanesOfSeven(t)
+	offer(p, memlog.BundleIn(1, 1, 100), 1, 2, 3)
+	p.begun(2, 1)
+	require.Empty(t, p.ready, "that peer has no bundle")
+	p.begun(1, 1)
+	require.Len(t, p.ready, 1)
+	require.Empty(t, p.choose(1, false), "only its maker knows that five hold it")
+	require.NoError(t, p.log.Save(memlog.BlockOf(1)))
+	p.sequenced(nil)
+	require.Empty(t, p.ready, "a maker that has died must not call for blocks without end")
+}

@@ -110,9 +110,8 @@ func Recall(record *Record, log Log, epoch uint64) (*Record, error) {
 	if logged == nil || logged.Node != record.Node || logged.Last.At.Compare(record.Last.At) < 0 {
 		return nil, err
 	}
-	recalled := *record
-	recalled.Last, recalled.Lock = logged.Last, logged.Lock
-	return &recalled, nil
+	logged.SitOut, logged.Joined = record.SitOut, record.Joined // Joining and Distrust change these in the file alone.
+	return logged, nil
 }
 
 func decode(data []byte) (latest *Record, _ error) {

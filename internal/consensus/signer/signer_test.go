@@ -5,10 +5,14 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -132,4 +136,82 @@ func TestNothingIsSignedBelowAHeightThatIsProvedDecided(t *testing.T) {
 	r.config.Proved = 20
 	r.sign(19, 0, Precommit, 0, errSittingOut)
 	r.sign(20, 0, Prevote, 1, nil) // Only a liar may have that block's votes.
+}
+
+// voteThrough casts both votes at each of the first heights.
+func (r *signerRig) voteThrough(top int64) {
+	for height := int64(1); height <= top; height++ {
+		r.sign(height, 0, Prevote, 'A', nil)
+		r.sign(height, 0, Precommit, 'A', nil)
+	}
+}
+
+func TestAVoteThatOnlyTheLogHasSyncedSurvivesAPowerCut(t *testing.T) {
+	for top := int64(1); top <= syncEvery; top++ {
+		r := newSignerRig(t, Record{})
+		r.voteThrough(top)
+		r.cutPower()
+		r.cutPower()
+		r.sign(top, 0, Precommit, 'B', errAlreadySigned)
+		r.sign(top, 1, Prevote, 'B', errLockForgotten)
+	}
+}
+
+func TestAProposalWithNoRecordIsNeverMadeTwice(t *testing.T) {
+	for _, at := range []Position{{Height: 3, Round: 1}, {Height: 4}} {
+		for _, orderly := range []bool{false, true} {
+			r := newSignerRig(t, Record{})
+			r.voteThrough(3)
+			r.sign(at.Height, at.Round, Propose, 0, nil)
+			r.sign(at.Height, at.Round, Propose, 0, errAlreadySigned)
+			for range 2 {
+				if orderly {
+					require.NoError(t, r.Close())
+				}
+				r.cutPower()
+				r.LockRestored()
+				r.sign(at.Height, at.Round, Propose, 0, errAlreadySigned)
+			}
+			r.sign(at.Height, at.Round, Prevote, 0, nil)
+		}
+	}
+}
+
+func TestAnOrderlyStopCostsNoTurnAndNeedsNoLog(t *testing.T) {
+	r := newSignerRig(t, Record{})
+	r.voteThrough(3)
+	require.NoError(t, errors.Join(r.Close(), r.fs.RemoveAll("/chain"), disk.SyncFolder(r.fs, "/")))
+	r.cutPower()
+	r.sign(3, 0, Precommit, 'B', errAlreadySigned)
+	r.sign(4, 0, Propose, 0, nil)
+}
+
+func TestANodeWhoseLogIsLostInACrashKnowsThatItHasForgotten(t *testing.T) {
+	r := newSignerRig(t, Record{})
+	r.voteThrough(3)
+	r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, r.fs.RemoveAll("/chain"))
+	record, _ := r.recall()
+	require.Nil(t, record)
+}
+
+func TestASyncThatFailsInTheBackgroundEndsTheSigning(t *testing.T) {
+	r := newSignerRig(t, Record{})
+	var failing atomic.Bool
+	config := r.config
+	config.FS = errorfs.Wrap(r.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, fileName) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	var err error
+	r.Signer, err = Open(config, Record{})
+	require.NoError(t, err)
+	for height := range int64(2 * syncEvery) {
+		r.sign(height+1, 0, Prevote, 'A', nil)
+		failing.Store(true)
+	}
+	r.sign(100, 0, Prevote, 'A', syscall.EIO)
+	require.ErrorIs(t, r.Close(), syscall.EIO)
 }

@@ -51,3 +51,21 @@ func TestAStalledNodeStillLetsCallersIn(t *testing.T) {
 	}
 	require.Equal(t, maxGap, load.Gap())
 }
+
+func TestRequestsThatAreOnlySlowKeepNoCallerWaiting(t *testing.T) {
+	const perSecond, takes = 100, 2 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		var load Load
+		load.SetSlack(takes)
+		var requests sync.WaitGroup
+		for range 10 * perSecond {
+			requests.Go(func() {
+				defer load.Begin()(true)
+				time.Sleep(takes)
+			})
+			time.Sleep(time.Second / perSecond)
+			require.Less(t, load.Gap(), time.Second/perSecond)
+		}
+		requests.Wait()
+	})
+}
