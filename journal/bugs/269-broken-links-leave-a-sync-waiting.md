@@ -22,7 +22,9 @@ and the rules for fetching and relaying count on three. These were only weighed:
 | Begin a block for fewer holders, and propose as now | A bundle whose maker died while sending it would call for empty blocks without end. |
 | Pass on bundles, or word of who holds them | It is a new message between nodes, which liars could use too. |
 
-**Fix.** The first idea, with the maker's own vote as the call. A node begins a height if it holds a waiting bundle whose maker has voted there for no block. A maker that has died casts no more votes, so it calls for no more blocks,
+**Fix.** The first idea, with the maker's own step as the call. A node begins a height if it holds a waiting bundle whose maker says that it has begun, or if f+1 peers do. A maker that has died says no more, so it calls for no more blocks,
 and a liar could already call for one with an empty bundle. What may be proposed is unchanged, and there is no new message. Up to six empty blocks pass before the maker's turn.
+
+We first took the maker's vote for no block as the call, and the test failed. That vote comes only after a whole timeout and spoils the round, so the timeouts grew to 6 s.
 
 **Tests.** `TestLong_ACommandWaitsForNoHeartbeatThoughThreePairsAreApart` in `internal/consensus`, and `TestAHeightBeginsOnceTheMakerOfAWaitingBundleHasBegunIt` in its `mempool`.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cosmos/gogoproto/proto"
@@ -32,9 +33,10 @@ type session struct {
 	height    atomic.Int64 // that the peer last said it was at
 	round     atomic.Int32 // likewise
 	tempo     *tempo.Meter
-	movedAt   atomic.Pointer[time.Time] // when the peer last took a step or voted
-	proposed  atomic.Pointer[turn]      // of the last proposal that it sent
-	stalledAt atomic.Int64              // the last height at which it stalled
+	movedAt   atomic.Pointer[time.Time]     // when the peer last took a step or voted
+	proposed  atomic.Pointer[turn]          // of the last proposal that it sent
+	alarm     atomic.Pointer[chan struct{}] // closed, and replaced, when it stalls
+	stalledAt atomic.Int64                  // the last height at which it stalled
 
 	handing sync.Mutex // held while CometBFT is given the peer's messages
 	early   []earlyMessage
@@ -105,17 +107,39 @@ func (s *session) mayNeed(e p2p.Envelope) bool {
 		return true
 	}
 	for began := time.Now(); s.height.Load() <= height; {
-		patience := s.tempo.Limits().Mend
+		patience, alarm := s.tempo.Limits().Mend, *s.alarm.Load()
 		left := patience - time.Since(later(began, *s.movedAt.Load()))
 		if left <= 0 || s.stalledAt.Load() == height {
-			s.stalledAt.Store(height)
+			s.stalled(height)
 			return true
 		}
-		if !wake.Sleep(s.link.Context(), min(left, patience/2)) {
+		if !wake.Signal(alarm).WaitAtMost(s.link.Context(), min(left, patience/2)) {
 			break
 		}
 	}
 	return false
+}
+
+func (s *session) stalled(height int64) {
+	if s.stalledAt.Swap(height) != height {
+		close(*s.alarm.Swap(new(make(chan struct{}))))
+	}
+}
+
+// stallIn returns the height at which some chatter shows its sender to be stalled, or 0. Such a node has prevotes that
+// differ, or lacks a block that it knows to be decided.
+func stallIn(chatter proto.Message) int64 {
+	switch m := chatter.(type) {
+	case *cmtcons.NewRoundStep:
+		if m.Step == uint32(cstypes.RoundStepPrevoteWait) {
+			return m.Height
+		}
+	case *cmtcons.NewValidBlock:
+		if m.IsCommit {
+			return m.Height
+		}
+	}
+	return 0
 }
 
 func (s *session) moved() { s.movedAt.Store(new(time.Now())) }

@@ -134,6 +134,7 @@ func (b *transport) serve(ctx context.Context, link *peer.Link) {
 	}
 	s := &session{link: link, allowance: newGossipAllowance(), tempo: b.tempo}
 	s.moved()
+	s.alarm.Store(new(make(chan struct{})))
 	s.proposed.Store(new(turn))
 	s.queue(b.timeNow())
 	b.add(s)
@@ -229,16 +230,15 @@ func (b *transport) dispatch(ctx context.Context, from *session, envelope []byte
 		from.proposed.Store(&turn{m.Proposal.Height, m.Proposal.Round})
 	}
 	b.observe(from.link.Peer, message)
+	if height := stallIn(message); height > 0 {
+		defer from.stalled(height) // once the message has been noted
+	}
 	switch m := message.(type) {
 	case *cmtcons.NewRoundStep:
 		return noteStep(from, m, b.filter.genesis.InitialHeight)
 	case *cmtcons.Vote:
 		if id, _ := nameOn(b.filter.genesis, m.Vote); id == from.link.Peer {
 			from.moved()
-		}
-	case *cmtcons.NewValidBlock:
-		if m.IsCommit { // It lacks a block that it knows to be decided.
-			from.stalledAt.Store(m.Height)
 		}
 	}
 	b.hand(from, p2p.Envelope{Src: from, ChannelID: channel, Message: message}, len(envelope))
@@ -285,7 +285,7 @@ func (b *transport) BroadcastAsync(e p2p.Envelope) {
 		return
 	}
 	envelope := encodeEnvelope(e.ChannelID, e.Message)
-	if block, ok := e.Message.(*cmtcons.NewValidBlock); ok && block.IsCommit {
+	if stallIn(e.Message) > 0 {
 		b.push(envelope)
 		return
 	}

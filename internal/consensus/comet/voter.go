@@ -279,15 +279,15 @@ func (v *Voter) observe(from peer.ID, message proto.Message) {
 		if id, ok := nameOn(v.genesis, m.Vote); ok && id == from {
 			v.Witness.note(from, m.Vote)
 			v.pacer.heard(from, m.Vote.Height)
-			if len(m.Vote.BlockID.Hash) == 0 {
-				v.Mempool.Begun(from, m.Vote.Height)
-			}
 		}
 	case *cmtcons.Proposal:
 		if m.Proposal.Round > 0 {
 			v.mayLeap.Raise()
 		}
 	case *cmtcons.NewRoundStep:
+		if m.Step >= uint32(cstypes.RoundStepPropose) {
+			v.Mempool.Begun(from, m.Height)
+		}
 		if m.Height > v.decided()+2 {
 			v.ahead[from].Raise()
 		}

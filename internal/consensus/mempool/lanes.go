@@ -29,13 +29,14 @@ type lanes struct {
 	self, faults int
 	ready        wake.Signal // raised when there is something to propose
 
-	mu      sync.Mutex
-	all     []*lane
-	entries map[bundle.Digest]*entry
-	holders map[bundle.Digest]nodeSet // the peers that have announced each
-	linked  int                       // how many peers can be heard from
-	serial  uint64                    // of the latest entry
-	changed chan struct{}             // closed, and replaced, when entries come or go
+	mu       sync.Mutex
+	all      []*lane
+	entries  map[bundle.Digest]*entry
+	holders  map[bundle.Digest]nodeSet // the peers that have announced each
+	linked   int                       // how many peers can be heard from
+	serial   uint64                    // of the latest entry
+	followed int64                     // the last height for which followPeers raised ready
+	changed  chan struct{}             // closed, and replaced, when entries come or go
 
 	carriers               map[uint64]*entry // of the commands in peers' lanes
 	unspread, mostUnspread int               // bytes of this node's that are not yet available
@@ -111,6 +112,7 @@ func (p *lanes) add(b *bundle.Bundle) error {
 		}
 		p.notify()
 		p.wake(b.Lane)
+		p.followPeers()
 	}
 	return nil
 }
@@ -155,7 +157,7 @@ func (p *lanes) unlink(peer int) {
 			delete(p.holders, name)
 		}
 	}
-	p.all[peer].holds = 0
+	p.all[peer].holds, p.all[peer].begun = 0, 0
 }
 
 // available reports whether 2f+1 nodes hold a bundle, given that this node does.
@@ -284,20 +286,36 @@ func (p *lanes) sweep() {
 		})
 		p.wake(i)
 	}
+	p.followed = 0
+	p.followPeers()
 	p.notify()
 }
 
 func (p *lanes) begun(lane int, height int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.all[lane].begun = height
-	p.wake(lane)
+	if height > p.all[lane].begun {
+		p.all[lane].begun = height
+		p.followPeers()
+	}
+}
+
+// followPeers calls for a block, once at each height, if peers have begun it.
+func (p *lanes) followPeers() {
+	_, top := p.log.Span()
+	peers := 0
+	for _, l := range p.all {
+		if l.begun == top+1 && p.followed <= top {
+			if peers++; len(l.entries) > 0 || peers > p.faults {
+				p.followed = top + 1
+				p.ready.Raise()
+			}
+		}
+	}
 }
 
 func (p *lanes) wake(lane int) {
-	if _, top := p.log.Span(); p.all[lane].begun == top+1 && len(p.all[lane].entries) > 0 {
-		p.ready.Raise()
-	} else if len(p.ready) == 0 {
+	if len(p.ready) == 0 {
 		for range p.proposable(lane) {
 			p.ready.Raise()
 			return

@@ -72,9 +72,9 @@ func (m *Mempool) TxsAvailable() <-chan struct{} { return m.lanes.ready }
 // Hurry asks for a block, even if no command is waiting.
 func (m *Mempool) Hurry() { m.outbox.Hurry() }
 
-// Begun notes that a peer has voted at a height, though it had no block to vote for. If a bundle of that peer's is
-// waiting, this node begins the height too. With broken links, a bundle's maker may be the only node that knows it to be
-// available, and the others must go on until it is the maker's turn to propose.
+// Begun notes that a peer has begun a height. This node begins it too if a bundle of that peer's is waiting, or once
+// f+1 peers have. With broken links, a bundle's maker may be the only node that knows it to be available, and the others
+// must go on until it is the maker's turn to propose.
 func (m *Mempool) Begun(by peer.ID, height int64) { m.lanes.begun(slices.Index(m.nodes, by), height) }
 
 // Propose picks bundles to fill a part of a block, from 0 to 1. A wary proposer assumes that some peer lacks each.

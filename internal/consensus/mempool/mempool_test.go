@@ -395,4 +395,9 @@ func TestAHeightBeginsOnceTheMakerOfAWaitingBundleHasBegunIt(t *testing.T) {
 	require.NoError(t, p.log.Save(memlog.BlockOf(1)))
 	p.sequenced(nil)
 	require.Empty(t, p.ready, "a maker that has died must not call for blocks without end")
+	for peer := range 3 {
+		require.Empty(t, p.ready)
+		p.begun(4+peer, 2)
+	}
+	require.Len(t, p.ready, 1, "one of three is honest")
 }
