@@ -55,6 +55,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The parts of a node](parts-of-a-node.md) | A package for each owner of state, with the stages of a sync still in one file. |
 | [The engine](engine.md) | CometBFT's consensus without the rest of its node, though a rival was faster. |
 | [Saving the lock](saving-the-lock.md) | Save what a node has counted before it signs, since liars can fill a log of messages. |
+| [The tempo](tempo.md) | Take timeouts from measures that liars cannot raise, cast each vote with one fsync, and gossip only to a peer that has stalled. |
 | [Ordering digests](ordering-digests.md) | Blocks name bundles of commands, which travel once, beside the consensus. |
 | [Thin links](thin-links.md) | Propose only the bundles that 2f+1 nodes hold, and pace bulk data so that votes do not wait behind it. |
 | [Halts](halts.md) | Timeouts grow and stay grown, ordering waits for certificates, and nothing is proposed on trust. Narwhal's rule alone was not enough. |
