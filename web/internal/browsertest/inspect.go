@@ -59,10 +59,7 @@ func (p *Page) Inspect(name string) {
 	}
 	p.checkWithAxe(name)
 	if *screenshots != "" {
-		p.Eval(`() => { document.activeElement.blur(); scrollTo(0, 0); }`)
-		picture, err := p.tab.Screenshot(false, nil)
-		require.NoError(p.t, err)
-		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
+		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), p.Picture(), 0o644))
 	}
 }
 
@@ -77,4 +74,13 @@ func (p *Page) WhyNotInstallable() (reasons []string) {
 		reasons = append(reasons, e.ErrorID)
 	}
 	return reasons
+}
+
+// Picture returns the top of the screen, as a PNG.
+func (p *Page) Picture() []byte {
+	p.t.Helper()
+	p.Eval(`() => { document.activeElement.blur(); scrollTo(0, 0); }`)
+	picture, err := p.tab.Screenshot(false, nil)
+	require.NoError(p.t, err)
+	return picture
 }

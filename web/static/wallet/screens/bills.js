@@ -6,7 +6,7 @@ import { icon } from "../../common/icons.js";
 import { chip, facts, link, list, notice, row, section } from "../../common/widgets.js";
 import { dated, money } from "../format.js";
 import { t } from "../language.js";
-import { amountField, code, copyButton, failure, form, noteField, statusChip } from "../parts.js";
+import { amountField, attestedName, code, copyButton, failure, form, nameOf, noteField, statusChip } from "../parts.js";
 import { go } from "../shell.js";
 import { change, follow, state } from "../state.js";
 import { sync } from "../sync.js";
@@ -71,7 +71,7 @@ function details(bill, signal) {
   const { id, asked, paid, refunded, due } = bill;
   const waits = ["open", "partial", "refused"].includes(bill.state);
   const excess = asked > 0 ? paid - refunded - asked : 0;
-  const paymentRow = (p) => row({ address: `payment/${p.id}`, badge: icon("in"), title: p.from ?? p.id, end: [h("span.figure", {}, money(p.amount, "+")), statusChip(p.state === "accepted" ? "saved" : p.state)] });
+  const paymentRow = (p) => row({ address: `payment/${p.id}`, badge: icon("in"), title: p.from ? nameOf(p.from, attestedName(p.from)) : p.id, end: [h("span.figure", {}, money(p.amount, "+")), statusChip(p.state === "accepted" ? "saved" : p.state)] });
   return [
     h("div.verdict", { role: "status" }, h("p.figure", {}, price(asked)), bill.note && h("h2", {}, h("bdi", {}, bill.note)), stateChip(bill)),
     excess > 0 && notice("warn", t.problems.overpaid(money(excess))),

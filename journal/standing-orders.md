@@ -1,0 +1,21 @@
+# Standing orders
+
+**The problem.** Rent had to be remembered and typed each month.
+
+| Who pays | Verdict |
+|---|---|
+| The ledger, as it takes dues | Not built. It would be a new rule of money, and would find most of the credit out in grants. |
+| Whichever device is open first | Two with no signal would both pay. |
+| The one device that was given the order | **Chosen.** |
+
+**Which clock.** The device's own would pay with no signal. But a clock that jumps ten days ahead would pay ten days of a daily order, and a payment cannot be taken back.
+Nobody is there to scan a receipt, so the payee gains nothing before the payer syncs. Orders therefore go by the last certified time, straight after a sync. The device's own estimate only says that one is due.
+
+**Once.** Each payment is named for its order, payee and day, and the log keeps that name for good. The table's count of paid days only saves looking. So a kill between the two writes, or a table from a backup, pays no day twice.
+An old table could bring back an order that was cancelled, so after any loss of rows an order waits for its member.
+
+A first day in the past is refused, since a mistyped year would be paid all at once.
+
+**A wrong guess:** that the last view of the account could say whether a fetch was worth trying. After a sync that reads nothing the view is stale, and an order that the account could afford stayed unpaid. The first try now always fetches.
+
+With 99 orders due, a sync took 0.98 s, and 0.16 s with none due (single runs at daa0133a, on a busy machine).
