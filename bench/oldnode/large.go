@@ -21,7 +21,6 @@ import (
 )
 
 // A large trial is a running committee with a young ledger, in which every device has a grant and a fifth have paid.
-// That leaves it a fifth of the way from its next checkpoint.
 type large struct {
 	result
 	*local.Committee
