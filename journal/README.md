@@ -91,6 +91,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | Page | The choice |
 |---|---|
 | [Audits and exports](audit.md) | A block keeps the key of each sealed tail, and an export keeps the signed answers that it was made from. |
+| [Periods](periods.md) | An export starts from balances that the index keeps, and an audit from a month's last snapshot. |
+| [Walks and memory](walks.md) | A query that walks all accounts lets blocks in as it goes, and needs no copy. |
 | [Mirrors](mirrors.md) | A mirror fetches as a node does, but is no peer. The nodes measure its lag, and fetch from it only while frozen. |
 | [Snapshots](snapshots.md) | f+1 nodes sign a checkpoint. A node votes from it and fetches its history later, and only whole archives offer one. |
 | [What a block keeps](what-a-block-keeps.md) | A block keeps only the commands that changed something, so replays cost no disk. |
