@@ -55,6 +55,7 @@ type Limits struct {
 	Lead         time.Duration // for a certificate, before it takes no more blocks
 	LeadPatience time.Duration // for any progress in certificates, before it takes blocks again
 	Submit       time.Duration // for a confirmation, before the caller is told to try elsewhere
+	Level        time.Duration // more than usual, for a node that has joined to draw level, before it goes back to the archives
 	// Slack is how much longer than usual a confirmation takes, with no load at all.
 	Slack time.Duration
 }
@@ -92,6 +93,7 @@ func For(m Measures) Limits {
 		Linger: (block - 25*ms) / 5,
 
 		Remind:       200*ms + 2*step,
+		Level:        min(80*trip, 20_000*ms),
 		Lead:         1000*ms + 4*step,
 		LeadPatience: 5000*ms + 4*step,
 		Submit:       min(LeastSubmit+2*slack, LongestSubmit),

@@ -179,7 +179,7 @@ func (s *Session) watch(ctx context.Context) error {
 			s.engine.Hurry() // or an idle committee would keep it waiting for a heartbeat
 		}
 		if _, joined := s.engine.Proved(); joined && !wasJoined {
-			since, wasJoined = time.Now(), true
+			since, wasJoined = time.Now().Add(s.tempo.Limits().Level), true
 		}
 		height := s.replica.Tip().Height
 		s.lagging.Store(isFarBehind(height, seen))
