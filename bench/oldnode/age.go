@@ -93,10 +93,10 @@ func (a *ager) openAccounts() {
 // fetch the blocks since its snapshot, so that is near its worst case, and the same for a ledger of any age.
 func (a *ager) nearACheckpoint() {
 	const perBlock, step = 4, 1000
-	var seen []uint64
+	seen := []uint64{a.replica.Height()} // and then the checkpoints above that
 	for len(seen) < 3 || a.replica.Height() < seen[2]+(seen[2]-seen[1])*9/10 {
 		a.trade(step, perBlock, sales(1, 12))
-		seen = slices.Compact(append(seen, slices.Max(append(fixture.Must(a.replica.Store.Checkpoints()), 0))))
+		seen = slices.Compact(append(seen, slices.Max(append(fixture.Must(a.replica.Store.Checkpoints()), seen[0]))))
 	}
 }
 

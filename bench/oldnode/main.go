@@ -38,6 +38,7 @@ type result struct {
 	ArchiveBytes  int64   `json:"archive_bytes"`
 	IndexBytes    int64   `json:"index_bytes"`
 	SnapshotBytes int64   `json:"snapshot_bytes,omitzero"`
+	SnapshotAt    uint64  `json:"snapshot_height,omitzero"`
 	CommandsMbit  float64 `json:"commands_mbit"`
 	Votes         float64 `json:"votes_s"`
 	Whole         float64 `json:"whole_s,omitzero"`

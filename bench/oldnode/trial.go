@@ -146,7 +146,7 @@ func (t *trial) await(started time.Time, what string, holds func(api.Health) boo
 			response.Body.Close()
 		}
 		if health.Snapshot != nil {
-			t.SnapshotBytes = health.Snapshot.Size
+			t.SnapshotBytes, t.SnapshotAt = health.Snapshot.Size, health.Snapshot.Height
 		}
 		if holds(health) {
 			log.Printf("the node %s after %.1f s", what, secondsSince(started))
