@@ -45,9 +45,11 @@ func startEagerly(t *testing.T, nodes int) *committee {
 	}
 	c := startCommittee(t, nodes, quirks)
 	c.trade()
-	c.await("more blocks than a node just fetches", func() bool { return c.health(0).Certified > 2*catchup.NewsEvery })
-	for i := range nodes {
-		c.awaitCheckpoint(i)
+	for _, n := range c.Nodes {
+		c.await("a checkpoint above what a node would just fetch", func() bool {
+			heights, _ := disk.Series{FS: disk.OS, Folder: filepath.Join(n.StoreDir(), "checkpoints"), Suffix: ".state"}.Heights()
+			return len(heights) > 0 && heights[0] > catchup.NewsEvery
+		})
 	}
 	return c
 }
@@ -151,7 +153,10 @@ func TestLong_NeitherOperatorsNorStewardsCanLeaveTooFewWholeArchives(t *testing.
 func TestLong_ACommitteeRecoversWithNodesThatLackHistory(t *testing.T) {
 	c := startEagerly(t, 4)
 	c.Kill()
-	c.start(2, 3)
+	for _, i := range []int{2, 3} { // An offer takes both.
+		c.start(i)
+		require.NoError(t, c.Nodes[i].WaitStarted(c.ctx))
+	}
 	c.empty(0)
 	c.empty(1)
 	c.await("their snapshots", func() bool { return min(c.health(0).Lacking, c.health(1).Lacking) > 0 })
