@@ -2,8 +2,10 @@ package member_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,6 +86,27 @@ func TestASaleThatIsKilledAnywhereHasEachEventOnce(t *testing.T) {
 		require.Equal(t, "1.00", w.play(step{"till", "awaits"}))
 		require.Empty(t, w.play(step{"till", "warns"}), "the table must not seem to have lost rows")
 	})
+}
+
+// A full store does each transaction's work, and then fails to commit it.
+type full struct{ ordered.Store }
+
+func (s full) Update(f func(ordered.Writer) error) error {
+	return s.Store.Update(func(w ordered.Writer) error { return errors.Join(f(w), syscall.ENOSPC) })
+}
+
+func TestATurnThatCannotBeSavedFailsAndLeavesNoTrace(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	rows := till.memory.Rows
+	till.memory.Rows = full{rows}
+	var err error
+	till.Device.Together(func(d *device.Device) { _, err = member.Account{Device: d}.Receive(w.receipts["r"], sales.Counter{}) })
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	fixture.Must(till.Device.Pay(device.Bill{To: w.accounts["ana"], Amount: 1}))
+	till.memory.Rows = rows
+	require.Empty(t, w.play(step{"till", "warns"}))
+	require.Equal(t, "good", w.play(step{"till", "takes", "r"}))
 }
 
 func TestSalesThatAreTakenTogetherShareOneCommit(t *testing.T) {
