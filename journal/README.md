@@ -83,6 +83,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Waiting out a rush](lobby.md) | A payee keeps its connection, and its node wakes it. What a seat costs, and how the first version collapsed. |
 | [Waiting by notices, and not by timers](notices.md) | A device waits for as long as f+1 nodes sign that it should, so a long line adds no work. |
 | [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |
+| [A node's CPU](a-nodes-cpu.md) | Serve calls without `http.Server`, keep tables for the nodes' keys, and write the index in the order of memory. Browsers keep the hybrid key exchange. |
 | [The size of the node](binary-size.md) | One build tag and stripping take it from 80 MB to 46. The unused network stack is only 4 of them, and stays. |
 | [A release that anyone can rebuild](release.md) | A Go program writes the archives, and no tag, path or date gets into them. |
 
