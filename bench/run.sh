@@ -36,7 +36,8 @@ bench burst-tenth burst --scale 0.1 --time-scale 0.1
 bench crowd-tenth crowd --scale 0.1 --time-scale 0.1
 bench faults-tenth burst-with-faults --scale 0.1 --time-scale 0.1
 # A node's CPU: for 2,000 small syncs a second, and for a tenth of the region in one second.
-bench small-syncs small-syncs --scale 0.1 --time-scale 0.15 --node-rtt 30ms
+bench small-syncs small-syncs --scale 0.04 --time-scale 0.06 --node-rtt 30ms
+bench all-at-once-tenth all-at-once --scale 0.1 --node-rtt 30ms
 bench burst burst
 bench burst-60s burst --time-scale 0.1
 bench burst-30s burst --time-scale 0.05

@@ -16,7 +16,7 @@ func TestAnOldBuildSaysToUpgradeItThoughItCannotReadALaterHandover(t *testing.T)
 	c.Stop()
 	var handovers [][]byte
 	epochID := c.Roster.Ledger
-	for epoch, extension := range []protocol.Extension{"", protocol.Extension("").With(2, []byte("a new bylaw"))} {
+	for epoch, extension := range []protocol.Extension{"", protocol.Extension("").With(1000, []byte("a new bylaw"))} {
 		h := protocol.Confirmation{Result: protocol.Result{Committee: c.Roster.Committee().Next(), Extension: extension}}
 		h.Result.Committee.Epoch, h.Result.Committee.Rules = uint32(epoch)+1, protocol.NewestRules+1
 		h.Outcome = protocol.Outcome{Epoch: uint32(epoch), Height: 1000 + uint64(epoch), Results: h.Path.Root(h.Result.Leaf())}
