@@ -20,6 +20,8 @@ const (
 
 // ballast is never touched, so it takes no memory. It makes a small heap wait as long for its next
 // collection as a large one would. Otherwise a crowd's stacks are scanned each time that the heap doubles.
+//
+//lint:ignore U1000 Only the collector looks at it.
 var ballast []byte
 
 const ballastBytes = 384 << 20
