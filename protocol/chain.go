@@ -40,8 +40,11 @@ func newChain(head Hash) chain {
 
 func (c *chain) head() Hash { return Hash(c.message) }
 
-func (c *chain) add(e *Entry) {
-	b := AppendEntry(c.message, e, 0)
+// add takes an entry as a segment has it. Standing alone, it differs only in having its time in place of a step.
+func (c *chain) add(encoded []byte, time int64) {
+	_, head := codec.Uvarint(encoded)
+	_, step := codec.Uvarint(encoded[head:])
+	b := append(binary.AppendVarint(append(c.message, encoded[:head]...), time), encoded[head+step:]...)
 	size := len(b)
 	b = append(b, make([]byte, 1+(-size-9)&(sha256.BlockSize-1))...)
 	b[size] = 0x80

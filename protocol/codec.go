@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -73,7 +74,14 @@ func walkText(c *codec.Codec, s *string, most int) {
 
 // printable keeps out of names and references what could hijack a terminal.
 func printable(s string) bool {
-	for len(s) > 0 && ' ' <= s[0] && s[0] <= '~' { // Every reference passes here, and nearly all are ASCII.
+	// Every reference passes here, and nearly all are ASCII. A byte from the space to the tilde keeps its top bit clear in all three terms.
+	const each = 0x0101010101010101
+	for ; len(s) >= 8; s = s[8:] {
+		if eight := binary.LittleEndian.Uint64([]byte(s[:8])); (eight|(eight+each)|(eight-' '*each))&(0x80*each) != 0 {
+			break
+		}
+	}
+	for len(s) > 0 && ' ' <= s[0] && s[0] <= '~' {
 		s = s[1:]
 	}
 	return s == "" || utf8.ValidString(s) && !strings.ContainsFunc(s, func(r rune) bool {

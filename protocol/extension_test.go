@@ -150,6 +150,7 @@ func TestTheLongestEntriesFitATailAndAnAccusation(t *testing.T) {
 	}
 	for _, sync := range [][]byte{log.Sync(5, log.Last(), Request{}), log.PackedSync(5, log.Last(), Request{})} {
 		fixture.Must(DecodeCommand(coop.Ledger, Command{Accusation: &Accusation{sync, sync}}.Encode(coop.Ledger)))
+		require.Equal(t, log.Head(log.Last()), fixture.Must(version2().Verify(sync)).Head)
 	}
 	payment := fixture.Must(SignPayment(coop.Roster, log.Key, log.Segment(5, 4+MaxTailEntries), longest, 4, 1))
 	fixture.Must(DecodeCommand(coop.Ledger, Command{HandIn: payment}.Encode(coop.Ledger)))

@@ -32,3 +32,15 @@ func FuzzLongNote(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryByteOfATextIsLookedAt(t *testing.T) {
+	for _, filler := range []string{" ", "~"} {
+		for at := range 20 {
+			for b := range 256 {
+				text := []byte(strings.Repeat(filler, 20))
+				text[at] = byte(b)
+				require.Equal(t, ' ' <= b && b <= '~', PlainText(string(text)), "%q", text)
+			}
+		}
+	}
+}

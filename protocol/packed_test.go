@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,12 @@ func TestAPackedSyncIsRefusedUnderVersion1(t *testing.T) {
 	_, err := old.Verify(raw)
 	fixture.WantCode(t, err, NewerVersion)
 	require.Nil(t, old.VerifyAll([][]byte{raw})[0])
+}
+
+func TestANodeFollowsEntriesOfEverySizeToTheDevicesHead(t *testing.T) {
+	log := shapesLog()
+	for size := range 47 {
+		log.Add(Entry{To: 1, Amount: 1, Time: 1 << (size % 41), Extension: LongNote(strings.Repeat("x", size))}, Entry{To: 1, Amount: 1, Ref: strings.Repeat("x", size%33)})
+	}
+	require.Equal(t, log.Head(log.Last()), fixture.Must(version2().Verify(log.PackedSync(1, log.Last(), Request{}))).Head)
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -159,6 +160,9 @@ func (q *Query) walkSpends(c *codec.Codec) {
 	most, previous := MaxPage, DeviceID(0)
 	if q.Kind == QueryUpdate {
 		most = MaxUpdateSpends
+	}
+	if !c.Reading() {
+		c.SetBuffer(slices.Grow(c.Buffer(), 5*len(q.Spends)))
 	}
 	codec.List(c, &q.Spends, most, func(id *SpendID, c *codec.Codec) {
 		codec.Step(c, &id.Device, previous)

@@ -74,6 +74,7 @@ func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
 	log, b := newChain(s.Prev), s.Data
 	moves = make([]Move, 0, min(s.Count, len(b)))
 	for range s.Count {
+		encoded := b
 		if b, err = PeekEntry(b, &e); err != nil {
 			return nil, head, err
 		} else if err = e.Check(); err != nil {
@@ -82,7 +83,7 @@ func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
 			return nil, head, errLaterRules
 		}
 		moves = append(moves, Move{e.To, e.Refund.Seq != 0, e.Amount})
-		log.add(&e)
+		log.add(encoded[:len(encoded)-len(b)], e.Time)
 	}
 	if len(b) > 0 {
 		return nil, head, errMoreEntries

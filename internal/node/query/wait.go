@@ -161,7 +161,13 @@ func (s *Service) spreadNews(ctx context.Context) error {
 	var (
 		from, to history.Mark
 		touched  []protocol.AccountID
+		places   = make([]int32, 1<<16) // in touched, by an account's low bits. In a rush most accounts are paid many times in a round.
 	)
+	touch := func(account protocol.AccountID) {
+		if at := &places[uint16(account)]; int(*at) >= len(touched) || touched[*at] != account {
+			*at, touched = int32(len(touched)), append(touched, account)
+		}
+	}
 	lobby := s.Gate.Lobby
 	for range throttle.Every(ctx, lobbyEvery) {
 		if _, err := s.Serving(); err != nil || s.Replica.Store.Reindexing() {
@@ -171,7 +177,7 @@ func (s *Service) spreadNews(ctx context.Context) error {
 		if from, to = to, index.Mark(); s.Replica.Await(ctx, s.Replica.Certified, to.Height()) != nil || lobby.Seated() == 0 {
 			continue
 		}
-		if touched = touched[:0]; !index.Touched(from, to, func(account protocol.AccountID) { touched = append(touched, account) }) {
+		if touched = touched[:0]; !index.Touched(from, to, touch) {
 			touched = lobby.Accounts()
 		}
 		lobby.Touch(touched...)

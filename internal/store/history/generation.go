@@ -107,22 +107,40 @@ func (g *generation) chainOf(account protocol.AccountID) chain {
 
 // take visits a walk's items in the chain, and reports whether the walk should go on.
 func (c *chain) take(w walk) bool {
-	var later []uint32
+	var room [takenTogether]uint32
+	found := room[:0]
 	for next := c.from; next > 0; next = c.item(next - 1).earlier {
 		number := c.start + uint64(c.item(next-1).posting) + 1
 		if number < w.low {
 			break
 		} else if number > w.high {
 			continue
-		} else if !w.backward {
-			later = append(later, next-1)
-		} else if !w.visit(c.read(next - 1)) {
-			return false
+		} else if found = append(found, next-1); w.backward && len(found) == takenTogether {
+			if !c.visit(w, found) {
+				return false
+			}
+			found = found[:0]
 		}
 	}
-	for _, i := range slices.Backward(later) {
-		if !w.visit(c.read(i)) {
-			return false
+	if !w.backward {
+		slices.Reverse(found)
+	}
+	return c.visit(w, found)
+}
+
+// takenTogether is small, since a walk backward often wants only the newest few.
+const takenTogether = 16
+
+func (c *chain) visit(w walk, indexes []uint32) bool {
+	var items [takenTogether]found
+	for some := range slices.Chunk(indexes, takenTogether) {
+		for n, i := range some { // a short loop, whose misses of the cache overlap
+			items[n].at, items[n].body = c.read(i)
+		}
+		for _, it := range items[:len(some)] {
+			if !w.visit(it.at, it.body) {
+				return false
+			}
 		}
 	}
 	return true
