@@ -37,7 +37,7 @@ type Block struct {
 	Height   uint64
 	Time     time.Time // later than the last block's, except that a chain's first block has Chain.Start
 	Commands [][]byte
-	// Senders has the node that sent each command to this one, or the zero ID if it came some other way.
+	// Senders has the node that sent each command out, or the zero ID if this one has no proof of that.
 	// Unlike the rest, it may differ from node to node.
 	Senders []peer.ID
 }

@@ -104,6 +104,14 @@ func (p *pacer) heard(from peer.ID, height int64) {
 	}
 }
 
+// lost has a node count as silent from when its link ends until its next vote.
+func (p *pacer) lost(id peer.ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.age()
+	p.prompt[id] = min(p.prompt[id], p.overdue-1)
+}
+
 func (p *pacer) age() {
 	for len(p.recent) > 0 && time.Since(p.recent[0].time) > p.tempo.Limits().Late+p.extra(0) {
 		p.overdue, p.recent = p.recent[0].height, p.recent[1:]

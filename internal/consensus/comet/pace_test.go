@@ -135,3 +135,12 @@ func TestAProposerThatIsAlwaysJustInTimeIsSkippedForLongerAndLonger(t *testing.T
 		require.Equal(t, 100*time.Millisecond, waited(100, func(int) time.Duration { return time.Millisecond }))
 	})
 }
+
+func TestAProposerWhoseLinkHasEndedIsSkippedUntilItVotes(t *testing.T) {
+	ring := []peer.ID{{0}, {1}, {2}, {3}}
+	p := newPacer(ring, 1, ring[0], time.Second)
+	p.lost(ring[2])
+	require.Equal(t, ring[2:3], p.laggards())
+	p.heard(ring[2], 1)
+	require.Empty(t, p.laggards())
+}

@@ -58,6 +58,7 @@ type transport struct {
 	allowances map[peer.ID]*rate.Limiter
 	chatter    wake.Signal
 	awaitRoom  func(context.Context) // in CometBFT's queue
+	lost       func(peer.ID)         // is told when a peer is left with no session
 	tempo      *tempo.Meter
 	turn       atomic.Pointer[turn] // that CometBFT is at
 	turned     wake.Signal
@@ -172,6 +173,7 @@ func (b *transport) remove(s *session) {
 	defer b.mu.Unlock()
 	if b.sessions[s.link.Peer] == s {
 		delete(b.sessions, s.link.Peer)
+		b.lost(s.link.Peer)
 	}
 }
 

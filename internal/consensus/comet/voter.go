@@ -149,7 +149,7 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	v.reactor.SetLogger(logger)
 	topic := peer.Topic("order/" + current.ChainID)
 	v.transport = newTransport(v.Mesh, topic, v.peers(), v.reactor, &filter{genesis: v.genesis, misled: v.Misled}, v.clock, v.observe)
-	v.transport.tempo = v.Tempo
+	v.transport.tempo, v.transport.lost = v.Tempo, v.pacer.lost
 	v.transport.turn.Store(&turn{v.consensus.Height, v.consensus.Round})
 	// A session that waited inside CometBFT for a paused engine would outlive its link, and keep a place in the mesh.
 	queue := unexported(v.consensus, "peerMsgQueue")

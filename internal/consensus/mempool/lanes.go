@@ -229,6 +229,18 @@ func (p *lanes) restore(names []bundle.Digest) error {
 	return nil
 }
 
+// proveMakers believes the label of each bundle that f+1 peers have announced, though this node had to fetch it. One of
+// them is honest, and had it from its maker. So a liar cannot escape blame by keeping its bundles from a node.
+func (p *lanes) proveMakers(names []bundle.Digest) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, name := range names {
+		if p.entries[name] == nil && p.holders[name].count() > p.faults && p.log.Describe(name).Lane < len(p.all) {
+			p.log.Prove(name)
+		}
+	}
+}
+
 // sequenced drops a decided block's bundles, and returns the load of those that were this node's, and the keys of the others' commands.
 func (p *lanes) sequenced(names []bundle.Digest) (own bundle.Load, others []uint64) {
 	p.mu.Lock()

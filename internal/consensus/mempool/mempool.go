@@ -123,13 +123,14 @@ func (m *Mempool) Judge(names []bundle.Digest) (fair bool, wait time.Duration) {
 // Decided drops a decided block's bundles. It calls logged first, once the log has all of them that the mempool held.
 func (m *Mempool) Decided(names []bundle.Digest, logged func()) {
 	m.exchange.check(m.lanes.restore(names))
+	m.lanes.proveMakers(names)
 	logged()
 	m.lanes.tempo.SetBusy(m.lanes.usualCommands(names) * len(m.nodes))
 	m.outbox.sequenced(m.lanes.sequenced(names))
 }
 
-// Contents returns the commands in some bundles, and for each the peer that sent it, or the zero ID if it
-// was fetched. It reports false if a bundle is missing.
+// Contents returns the commands in some bundles, and for each the peer that made its bundle, or the zero ID if that
+// is not proved. It reports false if a bundle is missing.
 func (m *Mempool) Contents(names []bundle.Digest) (commands [][]byte, senders []peer.ID, ok bool) {
 	for _, name := range names {
 		inside, ok := bundle.Commands(m.log.Bundle(name))

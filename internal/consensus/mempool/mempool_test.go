@@ -401,3 +401,16 @@ func TestAHeightBeginsOnceTheMakerOfAWaitingBundleHasBegunIt(t *testing.T) {
 	}
 	require.Len(t, p.ready, 1, "one of three is honest")
 }
+
+func TestAFetchedBundleIsLaidToItsMakerOnlyIfAnHonestPeerHadItFromThere(t *testing.T) {
+	for holders, want := range map[int]bool{2: false, 3: true} {
+		p, b := lanesOfSeven(t), memlog.BundleIn(6, 1, 100)
+		require.NoError(t, p.log.Store(b))
+		for _, peer := range allPeers[:holders] {
+			p.noteHolds(peer, []bundle.Digest{b.Digest})
+		}
+		p.proveMakers([]bundle.Digest{b.Digest})
+		_, proven := p.log.Maker(b.Digest)
+		require.Equal(t, want, proven, "with %d holders", holders)
+	}
+}
