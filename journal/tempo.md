@@ -59,6 +59,9 @@ The longer wait is the price of a block every 100 ms. At first it also made a th
 
 Liars can make these too low, by being quick and then withholding. The committee then has the old limits, and timeouts that grow with each failed round.
 
+We first stretched the links' windows, and the target for the uplink's queue, by the same round trip. But that includes the queue, so on a thin line each would have raised the other.
+The windows now follow the shortest round trip since the links were last quiet, and the target is fixed.
+
 ## Fsyncs
 
 We aimed at three for a block, and have four: two that the next block waits for, and two for the archive. With quick disks the decision takes a fifth, since the outcome is ready before the next prevote.

@@ -66,7 +66,7 @@ func TestTheTripToAQuorumFollowsThePathsAndNoTwoPeersCanLengthenIt(t *testing.T)
 	})
 }
 
-func TestWindowsStretchForAFarQuorumAndNotForAFarPeer(t *testing.T) {
+func TestWindowsStretchForAFarQuorumAndNotForAFarPeerOrAQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStar(t)
 		placeAt := func(trips ...time.Duration) int {
@@ -75,6 +75,8 @@ func TestWindowsStretchForAFarQuorumAndNotForAFarPeer(t *testing.T) {
 			return s.uplink.placeSize(s.sender(route{s.ids[6], "news"}).liveness.peer)
 		}
 		require.Equal(t, quantum, placeAt(30, 30, 30, 30, 300, 300))
+		require.Equal(t, quantum, placeAt(300, 300, 300, 300, 300, 300), "while the links are busy, that may be a queue")
+		time.Sleep(3 * tripsKeptFor)
 		require.Equal(t, 6*quantum, placeAt(300, 300, 300, 300, 300, 300))
 	})
 }

@@ -25,7 +25,8 @@ const (
 	firstSpare = 3 << 20
 	mostSpare  = 1 << 30
 
-	// The windows and the target for the queue suit round trips of up to nearTrip, and stretch in proportion beyond it.
+	// Windows of messages suit round trips of up to nearTrip, and stretch in proportion beyond it. Only distance counts:
+	// a queue would stretch them, and so lengthen itself.
 	nearTrip, mostStretch = 50 * time.Millisecond, 8
 
 	// restAfter is how long the spare rate goes unused before the probes stop.
@@ -103,7 +104,7 @@ func (u *uplink) flowOf(l *Link, reply bool) *flow {
 
 // placeSize is how many bytes a place in a window of messages to a peer stands for.
 func (u *uplink) placeSize(to *peerLiveness) int {
-	return quantum * int(min(u.stretch.Load(), stretchOf(to.trips.shortest())))
+	return quantum * int(min(u.stretch.Load(), stretchOf(to.trips.distance())))
 }
 
 func stretchOf(trip time.Duration) int64 { return int64(min(max(trip/nearTrip, 1), mostStretch)) }
@@ -140,8 +141,7 @@ func (u *uplink) govern(ctx context.Context) {
 	probes, control := &probes{mesh: u.mesh, peers: map[ID]*probe{}}, controller{}
 	for lastUsed := time.Now(); time.Since(lastUsed) < restAfter; {
 		probes.send(ctx)
-		stretch := stretchOf(u.mesh.QuorumTrip(append(u.mesh.seatedPeers(), u.mesh.Self())))
-		u.stretch.Store(stretch)
+		u.stretch.Store(stretchOf(u.mesh.atQuorum(append(u.mesh.seatedPeers(), u.mesh.Self()), (*tripTimer).distance)))
 		began := time.Now()
 		if throttle.Sleep(ctx, probes.roundTrip()) != nil {
 			return
@@ -152,7 +152,7 @@ func (u *uplink) govern(ctx context.Context) {
 		}
 		if queue, known := probes.queue(); known && used > 0 {
 			// A rate that is not being used has not been put to the test, and so must not grow.
-			if current, change := float64(u.pace.Limit()), control.change(queue/time.Duration(stretch)); change < 1 || used > current/2 {
+			if current, change := float64(u.pace.Limit()), control.change(queue); change < 1 || used > current/2 {
 				u.setRate(current * change)
 			}
 		}

@@ -97,6 +97,9 @@ func (s *session) Send(e p2p.Envelope) bool {
 	return s.IsRunning()
 }
 
+// stepsPerHeight is how many steps' time a peer has for one height. After that it has stalled, however much it says.
+const stepsPerHeight = 4
+
 // mayNeed waits until the peer has stalled, or has passed the height of some gossip, and reports whether it has stalled.
 func (s *session) mayNeed(e p2p.Envelope) bool {
 	height := dueAt(e).height
@@ -108,7 +111,7 @@ func (s *session) mayNeed(e p2p.Envelope) bool {
 	}
 	for began := time.Now(); s.height.Load() <= height; {
 		patience, alarm := s.tempo.Limits().Mend, *s.alarm.Load()
-		left := patience - time.Since(later(began, *s.movedAt.Load()))
+		left := min(patience-time.Since(later(began, *s.movedAt.Load())), stepsPerHeight*patience-time.Since(began))
 		if left <= 0 || s.stalledAt.Load() == height {
 			s.stalled(height)
 			return true
