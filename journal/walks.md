@@ -29,6 +29,9 @@ An early form of `bench/oldnode -cases reads -nodes 4 -accounts 3000000` ran fou
 
 Two missed the aim of 100 ms more than usual. Our guess was garbage collection on the shared cores; it was not shown. The filtered list made garbage for every account that it passed, and no longer does, and a collection now costs half as much.
 
+A second run, after those changes, is in [the performance page](../docs/performance.md#ten-times-the-members). The list then met the aim, and **the whole export still missed it**, at 504 ms against 106. So the guess was probably wrong for the export.
+Its worst wait doubled as its file about did, and the steward's command ends by syncing that file to the disk that the nodes shared. That is the likelier cause, but other work also began on those cores just then. An export to another disk would settle it, and was not run.
+
 ## Memory
 
 | Change | Gain, at 9 million devices |
