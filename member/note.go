@@ -30,6 +30,8 @@ func TidyNote(note string) string {
 	}, note))
 }
 
+var withoutJoiners = strings.NewReplacer("\u200c", "", "\u200d", "")
+
 // A NoteField is a place for a note. It returns as much of the start of one as it has room for.
 type NoteField func(note string) string
 

@@ -77,8 +77,10 @@ func (a Account) Request(ask Asking) (r Request, err error) {
 	}
 	err = a.edit(func(t *sales.Table) {
 		if ask.Standing {
-			t.Print(WithTill(note, till), r.Amount)
-			t.Print(WithTill(shortNote, till), r.Amount)
+			// The price holds for whatever a payer makes of the note. Release 1.0.0 also drops its joiners.
+			for _, copied := range []string{note, shortNote, device.Fitting(withoutJoiners.Replace(note), till, 1)} {
+				t.Print(WithTill(copied, till), r.Amount)
+			}
 		} else {
 			t.Request(r.Reference, r.Amount, note)
 		}

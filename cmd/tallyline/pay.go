@@ -63,7 +63,12 @@ ref. It pays them all or none, and only once under its --id.`,
 		if payer.payee = request.Payee; request.NoteCut && *ref == "" {
 			payer.noteCutTo = request.Note
 		}
-		what := []any{request.To, request.Amount, request.Ref, request.Note, request.Till, *ref}
+		asked := request
+		if !asked.Single { // The command must be known again even if a change of rules has since given its note more room.
+			asked.Note = device.Fitting(asked.Note, asked.Till, 1)
+			asked.Ref = member.WithTill(asked.Note, asked.Till)
+		}
+		what := []any{asked.To, asked.Amount, asked.Ref, asked.Note, asked.Till, *ref}
 		return payer.pay(d, what, args[1:], func() (bill member.Draft, err error) {
 			bill = request
 			if err := payer.checkPayee(d, request.To); err != nil {

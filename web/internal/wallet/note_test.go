@@ -63,6 +63,14 @@ func TestANotesFieldTakesJustWhatItSaysAndKeepsAllOfIt(t *testing.T) {
 	}
 }
 
+func TestAPrintedCodeKeepsItsPriceThoughAnOldPayerDropsItsJoiners(t *testing.T) {
+	n := newTown(t)
+	stall, ada := n.member(), n.member()
+	code := fixture.Must(stall.Request(t.Context(), Asking{Amount: "2", Note: "تخم\u200cمرغ", Standing: true}))
+	code.Text = strings.Replace(code.Text, "%E2%80%8C", "", 1)
+	require.True(t, stall.take(ada.pay(&code, 1_00), nil).Unasked)
+}
+
 func TestAPrintedCodeWithALongNoteKeepsItsPrice(t *testing.T) {
 	n := newTown(t)
 	stall, ada := n.member(), n.member()
