@@ -288,7 +288,7 @@ func TestLong_BackFromCheckingAPaymentKeepsWhatWasTyped(t *testing.T) {
 	ada, mill := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Mill", 0).Account
 	ada.draft(mill, "120", "flour")
 	ada.Press("Back")
-	require.Equal(t, mill.String()+" 120 flour", ada.Eval(`() => [...document.querySelectorAll("input")].map((field) => field.value).join(" ")`))
+	require.Equal(t, mill.String()+"||120|flour", ada.Eval(`() => [...document.querySelectorAll("input")].map((field) => field.value).join("|")`))
 	ada.Type("Amount", "12")
 	ada.Press("Continue", "Pay 12.00", "Done")
 	ada.allConfirmed()

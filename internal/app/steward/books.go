@@ -37,7 +37,7 @@ func (list MemberList) checkBalances() error {
 	}
 	if debts, credits := protocol.SumBalances(list.Members); debts != credits {
 		faults = append(faults, fmt.Sprintf("the balances add up to %s, and must add up to 0.00 (%s is above zero, and %s below); "+
-			"is a row missing, such as the old books' own account?", credits-debts, credits, debts))
+			"a row may be missing, such as the old books' own account", credits-debts, credits, debts))
 	}
 	if len(faults) == 0 {
 		return nil
