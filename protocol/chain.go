@@ -33,6 +33,8 @@ type chain struct {
 	state   []byte
 }
 
+var padding = [sha256.BlockSize]byte{0x80}
+
 func newChain(head Hash) chain {
 	hasher := sha256.New()
 	return chain{hasher, hasher.(encoding.BinaryAppender), append(make([]byte, 0, 2*sha256.BlockSize), head[:]...), make([]byte, 0, 128)}
@@ -46,8 +48,7 @@ func (c *chain) add(encoded []byte, time int64) {
 	_, step := codec.Uvarint(encoded[head:])
 	b := append(binary.AppendVarint(append(c.message, encoded[:head]...), time), encoded[head+step:]...)
 	size := len(b)
-	b = append(b, make([]byte, 1+(-size-9)&(sha256.BlockSize-1))...)
-	b[size] = 0x80
+	b = append(b, padding[:1+(-size-9)&(sha256.BlockSize-1)]...)
 	c.hasher.Reset()
 	c.hasher.Write(binary.BigEndian.AppendUint64(b, uint64(8*size)))
 	state, _ := c.saver.AppendBinary(c.state) // it never fails

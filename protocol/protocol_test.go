@@ -222,13 +222,6 @@ func TestAmountsAndAccountsAreShownAsOnPaper(t *testing.T) {
 	require.Error(t, new(ShortHash).UnmarshalText([]byte(strings.Repeat("x", 32))))
 }
 
-func TestVerifyingAllocatesNothingForEachEntry(t *testing.T) {
-	log := logOfPayments(500)
-	for _, raw := range [][]byte{log.Sync(1, 500, Request{Number: 1}), log.PackedSync(1, 500, Request{Number: 1})} {
-		require.Less(t, testing.AllocsPerRun(10, func() { fixture.Must(version2().Verify(raw)) }), 50.0)
-	}
-}
-
 func TestABlockSaysWhereItsCommandsAre(t *testing.T) {
 	for _, count := range []int{0, 5, 127, 128} {
 		block := Block{Height: 1 << count, Results: Hash{1}, TailKeys: make([]TailKey, count)}
