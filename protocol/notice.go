@@ -69,7 +69,7 @@ func (r *Roster) VerifyNotices(raw []byte) (agreed Notice, _ error) {
 	agreed = Notice{Time: all[0].Time, Busy: true}
 	for i, n := range all {
 		repeated := slices.ContainsFunc(all[:i], func(other Notice) bool { return other.Key == n.Key })
-		if repeated || r.Committee().Index(n.Key) < 0 || !n.Signed(r.Ledger) {
+		if repeated || r.Committee().Index(n.Key) < 0 || !r.memory.signed(n.Key, n.message(r.Ledger), n.Signature) {
 			return Notice{}, Errorf(BadSignature, "the notices are not signed by different nodes of the committee")
 		}
 		agreed = Notice{Time: min(agreed.Time, n.Time), Began: max(agreed.Began, n.Began), Stopped: max(agreed.Stopped, n.Stopped), Busy: agreed.Busy && n.Busy}

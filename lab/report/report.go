@@ -235,7 +235,7 @@ func notes(t *tally.Tally) []string {
 	if alone := len(t.Footprints); alone > 0 {
 		storage = fmt.Sprintf("%d devices were each a process with files of its own, and fsynced every spend; %d shared processes, and kept their storage in memory.", alone, t.Devices-alone)
 	}
-	notes := []string{storage + " They signed every sync and verified every confirmation, but a process checked each vote only once. " +
+	notes := []string{storage + " They signed every sync and verified every confirmation, but a process checked each vote and notice only once. " +
 		"Each timed action opened fresh TLS connections; set-up and closing syncs reused theirs."}
 	if t.DrawnReceipts {
 		notes = append(notes, "Payees drew their receipts from the seed, and a receipt was signed only if it was handed in.")
