@@ -21,8 +21,9 @@ const (
 	firstWoken = 32
 	// accountSeats is one for each key that an account can have at a time.
 	accountSeats = protocol.MaxDevices + 1
-	// returnGap is how far apart the devices that got no seat are asked to come back. Their handshakes then take about half a core.
-	returnGap = time.Millisecond
+	// returnGap is how far apart the devices that got no seat are asked to come back. Each return costs a handshake. After
+	// a rush a node frees seats faster than this, so nearly every one then finds a seat, and need not come again.
+	returnGap = 4 * time.Millisecond
 	// rushBreak is how long a lull must last for the next rush to count as a new one.
 	rushBreak = 10 * time.Second
 )

@@ -165,7 +165,7 @@ func TestTheMoreDevicesFindNoSeatTheLongerTheyStayAway(t *testing.T) {
 		for n := range 10_000 {
 			last = (&guest{noSeat: true}).enter(l, n, n, client.UntilCalm)
 		}
-		require.Equal(t, client.Advice{Word: client.NoSeat, RushFor: 5 * time.Second, StayAway: 10 * time.Second, Notices: rush.Notices}, *last.told.Load())
+		require.Equal(t, client.Advice{Word: client.NoSeat, RushFor: 5 * time.Second, StayAway: 40 * time.Second, Notices: rush.Notices}, *last.told.Load())
 	})
 }
 
