@@ -3,7 +3,7 @@
 //
 //	new callers               in the kernel's queue   as fast as the node finishes commands
 //	look-ups and hand-ins     on their connections    fewer cores as the node fills; not while it is full
-//	large reads, and returns  in the Lobby            not while refills wait, and then as fast as they are answered
+//	large reads, and returns  in the Lobby            as fast as they are answered; only a few while refills wait
 //
 // Turning work away would cost a handshake and an upload each time. So the node refuses only what has
 // waited too long, and what is beyond an account's allowance, which keeps any one member from filling it.

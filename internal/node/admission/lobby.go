@@ -19,6 +19,8 @@ const (
 	// firstWoken is how many are woken when a rush ends, and each that finishes makes room for one more. The
 	// first payees hand in the logs of payers who never came, and those who read at the same time all do so.
 	firstWoken = 32
+	// crowdedWoken is how many first reads go on while refills wait. With none, a till would stay uninformed through one wave after another.
+	crowdedWoken = 48
 	// accountSeats is one for each key that an account can have at a time.
 	accountSeats = protocol.MaxDevices + 1
 	// returnGap is how far apart the devices that got no seat are asked to come back. Each return costs a handshake. After
@@ -216,12 +218,15 @@ func (l *Lobby) Notices() []byte {
 func (l *Lobby) Busy() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return !l.isOpen(client.UntilTurn) || !l.outlook.Rush && l.lines[client.UntilCalm].Len() > 0
+	return l.outlook.Crowded || !l.isOpen(client.UntilTurn) || !l.outlook.Rush && l.lines[client.UntilCalm].Len() > 0
 }
 
 func (l *Lobby) isOpen(until client.Until) bool {
-	room := maxWoken - len(l.woken) - l.reading
-	return !l.outlook.Crowded && (until == client.UntilTurn && room > 0 || until == client.UntilCalm && !l.outlook.Rush && room > l.withheld)
+	busy := len(l.woken) + l.reading
+	if l.outlook.Crowded {
+		return until == client.UntilTurn && busy < crowdedWoken
+	}
+	return until == client.UntilTurn && busy < maxWoken || until == client.UntilCalm && !l.outlook.Rush && busy < maxWoken-l.withheld
 }
 
 // wake takes from the two lines by turns, so that neither can shut the other out.

@@ -112,16 +112,19 @@ func TestNeitherLineShutsTheOtherOut(t *testing.T) {
 		lines[until] = append(lines[until], new(guest).enter(l, n, n, until))
 	}
 	l.Note(calm)
-	require.Equal(t, []int{maxWoken / 2, maxWoken / 2}, []int{toldTo(client.ReadNow, lines[0]...), toldTo(client.ReadNow, lines[1]...)})
+	require.Equal(t, []int{(maxWoken + crowdedWoken) / 2, (maxWoken - crowdedWoken) / 2}, []int{toldTo(client.ReadNow, lines[0]...), toldTo(client.ReadNow, lines[1]...)})
 }
 
-func TestAFirstReadWaitsOnlyWhileTheNodeHasRefillsToDo(t *testing.T) {
-	l := NewLobby()
+func TestFirstReadsGoOnAFewAtATimeWhileTheNodeHasRefillsToDo(t *testing.T) {
+	l, guests := NewLobby(), make([]*guest, 2*crowdedWoken)
 	l.Note(Outlook{Crowded: true, Rush: true})
-	waits := new(guest).enter(l, 1, 1, client.UntilTurn)
-	require.Nil(t, waits.told.Load())
+	for n := range guests {
+		guests[n] = new(guest).enter(l, n, n, client.UntilTurn)
+	}
+	l.Reading(guests[0].key)()
+	require.Equal(t, crowdedWoken+1, toldTo(client.ReadNow, guests...))
 	l.Note(rush)
-	require.Equal(t, 2, toldTo(client.ReadNow, waits, new(guest).enter(l, 2, 2, client.UntilTurn)))
+	require.Equal(t, len(guests), toldTo(client.ReadNow, guests...))
 }
 
 func TestOnlyGuestsThatWatchATouchedAccountAreLookedAtAgain(t *testing.T) {
@@ -134,6 +137,9 @@ func TestOnlyGuestsThatWatchATouchedAccountAreLookedAtAgain(t *testing.T) {
 	require.Empty(t, l.Stirred())
 
 	l.Note(Outlook{Crowded: true, Rush: true})
+	for n := range crowdedWoken {
+		new(guest).enter(l, 10+n, 10+n, client.UntilTurn)
+	}
 	l.Ripen(&shop.Guest)
 	l.Ripen(&few.Guest)
 	require.Equal(t, []int{1, 0}, []int{toldTo(client.ReadNow, shop), toldTo(client.ReadNow, few)}, "receipts wait for refills")
