@@ -28,7 +28,7 @@ type outage struct {
 	first protocol.Node
 	// line is how long the nodes take to wake the shop after the rush.
 	line time.Duration
-	// frozen says that the first node reads as of an old block, and slow that no read ends.
+	// frozen says that only a command or a wait makes a block, and slow that no read ends.
 	frozen, slow        bool
 	waits, reads, syncs int
 	notices             []byte
@@ -66,7 +66,7 @@ func (o *outage) Submit(ctx context.Context, node protocol.Node, command []byte,
 func (o *outage) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
 	if o.slow {
 		return nil, throttle.Sleep(ctx, never)
-	} else if o.reads++; !o.frozen || o.waits > 0 && node.Key != o.first.Key {
+	} else if o.reads++; !o.frozen {
 		o.catchUp()
 	}
 	return o.network.Read(ctx, node, query)

@@ -187,7 +187,10 @@ func TestATillWithAReceiptWaitingHearsOfABarInARush(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
 				shop, cheat := n.newMember(0), n.newMember(100_00)
-				fixture.Must(shop.Receive(n.newMember(1).pay(shop, 1)))
+				payer := n.newMember(1000)
+				for range 200 {
+					fixture.Must(shop.Receive(payer.pay(shop, 1)))
+				}
 				n.rush()
 				require.NotZero(t, fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{})).ComeBack)
 				twin, third := cheat.backup(), cheat.backup()
@@ -199,11 +202,34 @@ func TestATillWithAReceiptWaitingHearsOfABarInARush(t *testing.T) {
 				n.Pass(time.Minute)
 				n.rush()
 				n.set(manner{crowded: c.crowded}, all...)
+				n.busy.Store(c.crowded)
 				r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, c.options))
 				require.True(t, r.Synced.Rush)
-				require.NotNil(t, r.Account)
+				require.Equal(t, c.crowded, r.Account == nil, "a balance may count receipts that the till has not asked about")
 				fixture.WantCode(t, errOf(shop.Receive(third.pay(shop, 50_00))), device.PayerBarred)
 			})
 		})
 	}
+}
+
+func TestNotEvenAnEndlessCrowdHidesABarFromATillInLine(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		shop, payer, cheat := n.newMember(0), n.newMember(1000), n.newMember(100_00)
+		for range 200 {
+			fixture.Must(shop.Receive(payer.pay(shop, 1)))
+		}
+		n.rush()
+		n.set(manner{crowded: true}, all...)
+		n.busy.Store(true)
+		r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{}))
+		twin, third, began := cheat.backup(), cheat.backup(), time.Now()
+		for i, m := range []member{cheat, twin} {
+			m.pay(m, protocol.Amount(1+i))
+			_, _ = n.client().Sync(n.soon(), m.Device, 0)
+		}
+		require.NoError(t, n.client().Await(n.soon(), r.Appointment))
+		fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Keeps: r.Appointment}))
+		require.Less(t, time.Since(began), 70*time.Second)
+		fixture.WantCode(t, errOf(shop.Receive(third.pay(shop, 50_00))), device.PayerBarred)
+	})
 }

@@ -99,7 +99,7 @@ func (x *exchange) follow() error {
 		if crowded && x.Waiting > smallRead {
 			_, err := x.ask(Request{Kind: Turn, Query: protocol.Query{Account: x.Synced.Account}, began: x.refill.began})
 			if x.inLine = errors.Is(err, ErrGaveUp); x.inLine {
-				return nil
+				return x.read()
 			}
 		}
 	}
@@ -114,7 +114,13 @@ func (x *exchange) read() (err error) {
 	if x.rush && x.Waiting > 0 && x.plan.Why < ForNews {
 		x.patience = rushPatience + receiptPatience*time.Duration(min(x.Waiting, protocol.MaxUpdateSpends))
 	}
-	err = x.learn()
+	if x.inLine {
+		// A till hears who is barred at every sync. It keeps nothing else of the answer, whose balance may count receipts that it has as waiting.
+		_, err = x.update(nil, nil, false)
+		x.rush = true
+	} else {
+		err = x.learn()
+	}
 	if x.patience = 0; errors.Is(err, ErrGaveUp) {
 		// A sync would only add to an overload. But it is how a device finds that the ledger has been rolled back, so it follows a second failure.
 		if x.gaveUp, x.Account = true, nil; x.plan.Keeps != nil && x.plan.Keeps.gaveUp {

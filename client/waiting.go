@@ -12,7 +12,7 @@ import (
 
 // This file is how a device waits to be told when to read. It has one rule: the device stays for as long as its node shows
 // fresh notices, in which f+1 nodes sign that they are keeping readers waiting. Without them it asks another node, and
-// it reads unasked only if no node will say anything. So a liar cannot hold a device long, and no timer sends a crowd in.
+// it reads unasked only if no node will say anything, or it has yet to hear of a bar. So a liar cannot hold a device long, and a long line sends nobody in.
 
 const (
 	// LongestCall keeps a call to wait shorter than the minute after which proxies and some browsers give up.
@@ -184,7 +184,9 @@ func (c *Client) heed(w *waiting, advice Advice, notice protocol.Notice) {
 	}
 	switch w.proved = time.Now(); {
 	case w.until == UntilTurn:
-		w.waitForTurn()
+		if w.waitForTurn(); w.latest.IsZero() && notice.Stopped >= w.stoppedSince { // No line may hide a bar for long.
+			w.latest = time.Now().Add(c.between(firstTerm, LongestCall))
+		}
 	case notice.Stopped >= w.stoppedSince: // Members can fake a rush, so a till hears who is barred all the same.
 		w.latest = time.Now()
 	default:
