@@ -26,7 +26,7 @@ The signed read also brought news. Now the notices carry the time of the latest 
 
 ## What went with it
 
-- A device whose node was crowded made a small read for the bars, ended its sync, and came back. It now waits for its turn within the sync, for up to 15 s, and reads once.
+- A device whose node was crowded made a small read for the bars, ended its sync, and came back. It now waits for its turn within the sync, for up to 15 s, and reads once. Only if its turn has not come does it make the small read.
 - A read of 100 receipts or fewer does not wait at all. Waiting cost as much as the read, and kept the first devices of a crowd uninformed until the last was refilled.
 - A read that took too long was followed by a sync. Now only a second one is. And a device that found the rush over synced for its news, where it now reads.
 - Hand-ins that found a node full were refused, 3,200 times in a run of 40,000 devices, and each refusal sent a device to another node. They now wait there.
@@ -41,6 +41,10 @@ The signed read also brought news. Now the notices carry the time of the latest 
 - **We expected copies of syncs to be what a crowd wastes,** and planned to have notices make devices patient. Only one sync in twenty was copied. The waste was connections: nearly four for each device.
 - **We halved the time allowed for an upload on every link.** The test of a slow link then saw three uploads. It is now shortened only where a handshake takes under 200 ms.
 - **We left out the sync after a return's hand-ins,** which is about a twentieth of the work after the burst. It brings the member's income into the grant, so we put it back.
+- **Devices with no seat were let back 1,000 times a second at each node,** so that all could return within 30 s. In a run of 200,000 devices in 240 s, seats came free far more slowly than that, so most came in vain.
+  Handshakes took 30% of a node's time and 38% of the lab's, just after the rush. The host was busy too, and we stopped the run after nine minutes, with no report. The rate is 250 again. **That has not been run at full size.**
+- **No large read went ahead while refills waited.** A federation's two waves kept the nodes crowded for 22 s, and its vendors uninformed as long. Now 48 go on at each node. That came after the figures below.
+- **A till whose turn did not come ended its sync without the bars,** and we had changed the test that demanded them. A second reader found it. An unheard bar is now the one thing that sends a device in unasked, after 20 to 50 s in line.
 - **Huge pages.** A miss of the cache took 690 ns on this machine, and 560 with them. We left them alone.
 
 ## Connections
@@ -66,7 +70,25 @@ The machine was shared, and its load was 90 to 120, so only CPU and counts are g
 | The lab's connections with no goroutines, with 20,000 devices: its CPU; its memory | 174 s; 7.4 GiB | 145 s; 6.0 GiB |
 | Overlapping the ledger's misses of the cache: `BenchmarkColdUpdate`, three alternating runs | 265, 344, 432 µs | 187, 203, 331 µs |
 
-The patience for handshakes, the lab's rarer collections of garbage and the node's were not measured by themselves.
+The rarer collections of garbage, in the lab and in the node, were not measured by themselves. Nor was waking few payees at first.
+
+On `slow-links.json`, with 600 devices and all changes together, a device made one connection where it had made three. The p99 wait fell from 5.5 to 3.4 s, and informed from 6.4 to 4.4 s.
+
+We also made up a workload: 1,900 devices on links down to 24 kbit/s, three very busy accounts, and 600 payers who never come. Old and new ran side by side, at a load of over 200.
+The old build broke `receipts_settle`, and informed 99% in 44 s. The new one broke nothing, informed them in 24 s, and settled its last receipt after 82 s.
+
+## What is still missed
+
+**The federation** at a tenth had 99% informed after 14.3 s, on an idle machine, and the target is 5. It is short of processors. Handshakes take 27% of a node's time, and connecting 36% of the lab's,
+for 3.85 connections a device. With one each, by arithmetic, the first wave's queue would be about 2 s. So one of the cures above is the next thing to build.
+
+**The whole burst's last receipt** needs a return to cost 4 ms, for the nodes and the device together. At 7021b254 it cost 11: 6 in the nodes, and 5 in the lab. Both are cheaper now, but we do not expect 4.
+These would take more out of those 30 s, by arithmetic. Neither was built.
+
+| Option | Saves | Price |
+|---|---|---|
+| Wake a device during the rush, once two thirds of a sample of its receipts have settled | 2 ms | A quarter more work in all, in the minutes when the wait is already near its target |
+| Send the fates first, and the news in a second pass | 3 ms | A third read, and another connection for each device with no seat |
 
 ## Names, and old history
 
