@@ -45,6 +45,11 @@ Each range is of three runs of a Go benchmark.
 
 Three changes were not timed alone. In profiles from a busy machine, what they removed was: the lines that receipts are looked up into, 15% of a crowd's garbage; a queue built for a turn that was free, 4% of small syncs' garbage; and unpacking a sync twice at the door, 8 µs a device.
 
+Four more came after the profiles above, in f05ae920. Hashing an entry's own bytes, and checking its reference eight bytes at a time, together took a packed sync from 189, 223 and 201 µs to 124, 191 and 127, on a busy machine.
+The other two were not timed: fetching news from memory in batches, where the misses cost 33 µs a device, and telling the lobby of each account once a round, where the repeats cost 16.
+
+The padded chain made a test of allocations fail under the race detector, which makes `sha256` allocate as it saves its state. That test now runs without the detector, with the same limit.
+
 `http.Server` starts a goroutine for each request, to notice a caller who hangs up, and stops it again. Ours starts one only when a call has taken half a second. It also let us delete the hijacking and the false listener that waiting callers needed.
 `http.ReadRequest` still parses every request. We weighed fasthttp, which would save the 7 µs of that parser too, but it never notices a caller who has gone.
 
