@@ -8,6 +8,18 @@ We had expected the old small sync to cost 370 µs. It cost 690, since the lab n
 
 Unless it says otherwise, each figure is from an otherwise idle 32-core AMD EPYC, which ran the lab and seven nodes 30 ms apart.
 
+## The result
+
+The two builds ran in turn, each with its own lab, and kept every promise. "After" is d07a930f with the changes to consensus up to b36a9f24. The first small pair, and the pair of all at once, were being profiled.
+
+| | 8af5801a | After | Ratio |
+|---|---|---|---|
+| A small sync, µs (seeds 55201 to 55203) | 711, 687, 679 | 486, 451, 476 | 0.68, 0.66, 0.70 |
+| its wait at p99, ms | 402, 401, 398 | 468, 464, 467 | worse, since blocks are fewer |
+| All at once, s (seed 55202) | 113.6 | 29.1 | 0.256 |
+
+So the first limit is barely met, the second barely missed, and neither aim is near. With only the first three changes in the table below, and the new server, a small sync cost 713, 693 and 596 µs against 731, 734 and 708.
+
 ## Where it went
 
 These are profiled µs for each device, on each node, from one run each. The last seconds of a run are in no profile. "After" also has [fewer blocks and messages between peers](tempo.md), and devices that [come back less often](lobby.md), which are most of the first row's gain and much of the second's.
