@@ -76,7 +76,7 @@ func (c *Client) appoint(x *exchange) (*Appointment, time.Duration) {
 		if a.began = x.refill.began; x.gaveUp {
 			a.soonest = now.Add(wait / 2)
 		}
-		a.until, a.latest, a.failed = UntilTurn, time.Time{}, false
+		a.until, a.latest, a.failed = UntilTurn, now.Add(wait-longestInLine), false
 	}
 	return a, wait
 }

@@ -91,13 +91,14 @@ func TestADeviceLeavesItsReadsOnlyUntilTheCrowdIsRefilled(t *testing.T) {
 		receipts                        int
 		queued, crowdLasts, least, most time.Duration
 	}{
-		"a crowd":                    {200, 6 * time.Second, 10500 * ms, 10500 * ms, 11500 * ms},
-		"the first of a crowd":       {200, 50 * ms, 10500 * ms, 10500 * ms, 11500 * ms},
-		"a crowd, and few receipts":  {1, 6 * time.Second, 10500 * ms, 0, 0},
-		"a node that feigns a crowd": {200, 50 * ms, never, 0, 2 * time.Second},
-		"the same, over a slow link": {200, 20 * time.Second, never, 0, 10 * time.Second},
-		"a slow link, and no crowd":  {200, 6 * time.Second, 0, 0, 0},
-		"a crowd that lasts long":    {200, 20 * time.Second, 5 * time.Minute, 5 * time.Minute, 301 * time.Second},
+		"a crowd":                     {200, 6 * time.Second, 10500 * ms, 10500 * ms, 11500 * ms},
+		"the first of a crowd":        {200, 50 * ms, 10500 * ms, 10500 * ms, 11500 * ms},
+		"a crowd, and few receipts":   {1, 6 * time.Second, 10500 * ms, 0, 0},
+		"a node that feigns a crowd":  {200, 50 * ms, never, 0, 2 * time.Second},
+		"the same, over a slow link":  {200, 20 * time.Second, never, 0, 10 * time.Second},
+		"a slow link, and no crowd":   {200, 6 * time.Second, 0, 0, 0},
+		"a crowd that lasts long":     {200, 20 * time.Second, 40 * time.Second, 40 * time.Second, 41 * time.Second},
+		"a crowd that lasts for ever": {200, 20 * time.Second, 2 * never, 42 * time.Second, 70 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {

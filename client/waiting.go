@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -12,7 +11,8 @@ import (
 
 // This file is how a device waits to be told when to read. It has one rule: the device stays for as long as its node shows
 // fresh notices, in which f+1 nodes sign that they are keeping readers waiting. Without them it asks another node, and
-// it reads unasked only if no node will say anything, or it has yet to hear of a bar. So a liar cannot hold a device long, and a long line sends nobody in.
+// it reads unasked only if no node will say anything. So a liar cannot hold a device long, and the line after a rush sends nobody in.
+// A device that waits only for its turn has yet to hear something, such as a bar, so it reads within 70 s whatever it is shown.
 
 const (
 	// LongestCall keeps a call to wait shorter than the minute after which proxies and some browsers give up.
@@ -42,7 +42,7 @@ type waiting struct {
 	term    time.Duration // how long a notice is believed
 	trusted time.Time     // until when it believes its node
 	began   time.Time     // when it began to wait for its turn, or for the refill before that
-	latest  time.Time     // if set, when it stops waiting for what it does now
+	latest  time.Time     // when it stops waiting for what it does now
 
 	// These are for UntilCalm.
 	few          []protocol.SpendID // all the receipts that it waits for, or none
@@ -58,7 +58,7 @@ type waiting struct {
 func (c *Client) stand(ctx context.Context, w *waiting) (told bool) {
 	for ctx.Err() == nil {
 		if w.isOver() && w.until == UntilCalm {
-			w.latest, w.began = time.Time{}, time.Now()
+			w.latest, w.began = time.Now().Add(c.between(firstTerm, LongestCall)), time.Now()
 			w.waitForTurn()
 		}
 		ends, call := w.callEnds(), c.waitAtNode
@@ -113,10 +113,10 @@ func (w *waiting) waitForTurn() {
 	w.trusted = time.Now().Add(w.term)
 }
 
-func (w *waiting) isOver() bool { return !w.latest.IsZero() && !time.Now().Before(w.latest) }
+func (w *waiting) isOver() bool { return !time.Now().Before(w.latest) }
 
 func (w *waiting) callEnds() time.Time {
-	return earlier(earlier(w.trusted, time.Now().Add(LongestCall)), cmp.Or(w.latest, w.trusted))
+	return earlier(earlier(w.trusted, time.Now().Add(LongestCall)), w.latest)
 }
 
 // waitAtNode makes one call to the device's node.
@@ -184,9 +184,7 @@ func (c *Client) heed(w *waiting, advice Advice, notice protocol.Notice) {
 	}
 	switch w.proved = time.Now(); {
 	case w.until == UntilTurn:
-		if w.waitForTurn(); w.latest.IsZero() && notice.Stopped >= w.stoppedSince { // No line may hide a bar for long.
-			w.latest = time.Now().Add(c.between(firstTerm, LongestCall))
-		}
+		w.waitForTurn()
 	case notice.Stopped >= w.stoppedSince: // Members can fake a rush, so a till hears who is barred all the same.
 		w.latest = time.Now()
 	default:
@@ -210,7 +208,7 @@ func (c *Client) stayAway(w *waiting, advice Advice) time.Time {
 	} else {
 		away /= 4
 	}
-	back := earlier(time.Now().Add(max(away, advice.StayAway)), cmp.Or(w.latest, w.trusted))
+	back := earlier(time.Now().Add(max(away, advice.StayAway)), w.latest)
 	if lastCall := w.trusted.Add(-w.term / 10); time.Until(lastCall) > 0 {
 		return earlier(back, lastCall)
 	}

@@ -44,7 +44,7 @@ The signed read also brought news. Now the notices carry the time of the latest 
 - **Devices with no seat were let back 1,000 times a second at each node,** so that all could return within 30 s. In a run of 200,000 devices in 240 s, seats came free far more slowly than that, so most came in vain.
   Handshakes took 30% of a node's time and 38% of the lab's, just after the rush. The host was busy too, and we stopped the run after nine minutes, with no report. The rate is 250 again. **That has not been run at full size.**
 - **No large read went ahead while refills waited.** A federation's two waves kept the nodes crowded for 22 s, and its vendors uninformed as long. Now 48 go on at each node. That came after the figures below.
-- **A till whose turn did not come ended its sync without the bars,** and we had changed the test that demanded them. A second reader found it. An unheard bar is now the one thing that sends a device in unasked, after 20 to 50 s in line.
+- **A till whose turn did not come ended its sync without the bars,** and we had changed the test that demanded them. A second reader found it. It reads them again, and its first read again waits 70 s at most. So that timer remains, and only the line after a rush has none.
 - **Huge pages.** A miss of the cache took 690 ns on this machine, and 560 with them. We left them alone.
 
 ## Connections
@@ -76,6 +76,8 @@ On `slow-links.json`, with 600 devices and all changes together, a device made o
 
 We also made up a workload: 1,900 devices on links down to 24 kbit/s, three very busy accounts, and 600 payers who never come. Old and new ran side by side, at a load of over 200.
 The old build broke `receipts_settle`, and informed 99% in 44 s. The new one broke nothing, informed them in 24 s, and settled its last receipt after 82 s.
+
+With 4,000 devices in 90 s, seats for under half of them, one node killed and one lying, no promise was broken. The last receipt took 34 s, and a device made 3.6 connections.
 
 ## What is still missed
 
