@@ -48,6 +48,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |
 | [Paying many at once](batches.md) | A batch is one record with its name, so there is no halfway to resume from. |
 | [Bills from afar](bills-from-afar.md) | A link holds the whole request, and a bill remembers its confirmed payments. |
+| [The shop's service](the-shops-service.md) | An event is written with its cause, and calls share their writes to the disk. |
 | [Standing orders](standing-orders.md) | One device pays, by certified time, under a name for each day. |
 | [Tables](tables.md) | One reader finds the separator by the headings, and refuses what is ambiguous. One writer formats each cell by its type. |
 
