@@ -37,6 +37,11 @@ All runs had real payments and passed the checker. They ran on an otherwise idle
 The last column also has the rules against late proposers and caught liars, so those gains were not measured apart. With liars, the wait is now mostly that of a device which asked a liar first:
 150 ms to shake hands, 350 ms of patience and 400 ms for the second try.
 
+The final code, at 1b5ce478, also skips a proposer as soon as its link ends, and blames a liar for the bundles that it withheld. [Its figures](../docs/performance.md#far-nodes-slow-disks-and-liars) came from fewer runs at once.
+
+With one node dead and one `lie-slow`, `federation.json` at a scale of 0.008 and a time scale of 0.04 gained little. In three alternating runs, 99% were informed after 3,897, 3,960 and 3,956 ms before, and 3,895, 3,756 and 3,967 ms after.
+With no fault it was about 2,900 ms. We think that the rest is devices on slow links that asked the liar first, but did not check. A node's CPU fell by 18%.
+
 Small syncs at 2,000 a second, with nodes 30 ms apart, alone on that machine, in three alternating runs:
 
 | | Before | After |
@@ -88,3 +93,10 @@ If all nodes left the round at once, one that was wrong would time out early and
 
 [Timing proposals](thin-links.md#what-we-deleted) had been tried and deleted, since it hit honest nodes on thin lines. It is back in another form: the time ends when the proposal arrives and not when its bundles do,
 and only an average over several turns counts. A liar that knew this rule would still gain 80 ms in each of its turns. The lab's holds its proposals for 250 ms, as before.
+
+## What failed
+
+- The test of [269](bugs/269-broken-links-leave-a-sync-waiting.md) failed with the first fix, as its page says.
+- `TestLong_TwoLiarsCannotUseUpThinLinks` once stayed at its second height for a minute, under the race detector on starved cores. We then stopped the windows from stretching with their own queue, and bounded the wait before gossip.
+  Neither was shown to be the cause. On one core it has since passed seven times in 19 to 50 s, and the old code six times in 20 to 44 s.
+- Of 500 new seeds of the simulation, one failed: 4430263, at 1b5ce478. On a network with round trips of 2.4 s, two new nodes that came in by a snapshot were not ready for their handover within two minutes. Blocks were being decided meanwhile.
