@@ -233,15 +233,18 @@ func (b *Issued) addUp() {
 			ofParts += p.Refunded
 		}
 	}
-	if !b.met {
-		b.early = ofParts
+	paidBack := b.State == IsRefunded // all of it must then be paid again
+	if paidBack {
+		b.early = b.Refunded
+	} else if !b.met {
+		b.early = min(max(b.early, ofParts), b.Refunded)
 	}
 	b.Confirmed, b.Paid, b.Pending = sums[IsConfirmed], sums[IsConfirmed]+sums[IsAccepted], sums[IsPending]
 	enough += b.early
 	b.met, b.Due = b.Paid >= enough, max(0, b.Asked+b.early-b.Paid-b.Pending)
 	switch {
-	case b.met && b.Refunded >= b.Paid:
-		b.State = IsRefunded
+	case b.met && b.Refunded >= b.Paid, paidBack && !b.met && b.Paid >= b.Refunded && b.Refunded > 0:
+		b.State, b.Due = IsRefunded, 0
 	case b.Confirmed >= enough:
 		b.State = IsConfirmed
 	case b.met:
