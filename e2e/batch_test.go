@@ -15,7 +15,7 @@ func TestABatchIsCheckedWholeAndPaidOnce(t *testing.T) {
 	w.do("sync --device office --want 10")
 	const pay = "pay --device office --batch wages.csv --id w03"
 	wages := fmt.Sprintf("Wages, week 3\r\n\r\nName;Account;Amount;Reference\r\nAna;%s;1.250,50;week 3\r\nBen;%s;20;\r\n", ana, ben)
-	for _, last := range []string{"Total;;1270,50;", "Cy;" + ben + ";-5;", "Cy;" + ben + ";0;", "Cy;" + ben + "1;5;", "Cy;" + ben + ";5;" + strings.Repeat("x", 999)} {
+	for _, last := range []string{"Total;;1270,50;", "Cy;" + ben + ";-5;", "Cy;" + ben + ";0;", "Cy;" + ben + "1;5;", "Cy;" + ben + ";5;" + strings.Repeat("x", 999), "Cy;" + ben + ";5;n\xf3mina"} {
 		w.write("wages.csv", wages+last)
 		w.says(w.refused("bad_csv", pay+" --fetch").Message, "line 6", "nothing was paid")
 	}
@@ -28,6 +28,7 @@ func TestABatchIsCheckedWholeAndPaidOnce(t *testing.T) {
 
 	w.says(w.text(pay+" --fetch --timeout 1m"), "Paid 1270.50 in 2 payments")
 	w.says(w.text(pay), "Nothing more was paid")
+	w.refused("usage", pay+"\u200b") // which would pass for the same name, and pay again
 	w.write("wages.csv", wages+"Cy;"+ben+";5;")
 	w.refused("name_used", pay)
 	w.equal("the balances", []int{w.balance("ana").Balance, w.balance("ben").Balance}, []int{1250_50, 20_00})

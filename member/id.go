@@ -8,7 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// maxID is the length, in bytes, of the longest name for a bill or a standing order.
+// maxID is the length, in bytes, of the longest name for a payment, a bill or a standing order.
 const maxID = 200
 
 // CheckID refuses a name that could pass for another, or that a URL could not hold.

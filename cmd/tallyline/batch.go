@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"time"
+	"unicode"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -73,6 +74,8 @@ func readBatch(path string) (b batch, err error) {
 			return err
 		} else if row.Amount == 0 {
 			return errors.New("its amount is 0; remove the row")
+		} else if strings.ContainsRune(row.Ref, unicode.ReplacementChar) {
+			return errors.New("a letter of its ref cannot be read; save the file as CSV in UTF-8")
 		}
 		first := firstLines[row]
 		if first == 0 {

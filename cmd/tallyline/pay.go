@@ -164,10 +164,8 @@ func payFlags(cmd *cobra.Command) *payer {
 	// (journal/grant-sizing.md). It is off so that paying never waits for the network. Turn it on where there is signal.
 	cmd.Flags().BoolVar(&p.fetch, "fetch", false, "if it does not fit, get the rest from the committee")
 	cmd.Flags().Func("id", "pay only once under this `NAME`, however often the command is run", func(name string) error {
-		if p.id = name; name == "" {
-			return errors.New("a name must not be empty")
-		}
-		return nil
+		p.id = name
+		return member.CheckID(name)
 	})
 	cmd.Flags().Var(&p.timeout, "timeout", "how long --fetch waits for each answer of the committee")
 	return p
