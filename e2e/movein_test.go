@@ -40,9 +40,12 @@ func TestACooperativeMovesInWithItsBalances(t *testing.T) {
 	w.refused("already_imported", "account import STEWARD members.csv --out elsewhere --namesakes")
 	w.write("changed.csv", strings.ReplaceAll(members, "120.00", "121.00"))
 	w.refused("already_imported", "account import STEWARD changed.csv --namesakes")
+	w.write("padded.csv", strings.NewReplacer("A17", "B17", "10000119", "010000119").Replace(members))
+	w.refused("already_imported", "account import STEWARD padded.csv --namesakes")
 	w.equal("accounts", w.do("overview STEWARD").Accounts, 2)
 
 	w.do("account rename STEWARD %s Upper", upper)
+	w.says(w.text("account import STEWARD members.csv"), "Imported 2 accounts") // as if it had been cut off
 	w.do("sync --device phone")
 	w.member("ada", "10", "tablet")
 	w.says(w.text("pay --device tablet %s", w.do("request --device phone 1").Request), "(Upper)")

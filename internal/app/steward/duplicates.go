@@ -115,7 +115,8 @@ func (orders Orders) NamesakesLeft(ctx context.Context, c *client.Client, key ed
 			}
 		}
 		done := false
-		if len(found) > 0 && len(found) == len(order.Action.Openings) { // An order opens all of its accounts, or none.
+		// An order opens all of its accounts, or none. But a member who has moved in may have been renamed since.
+		if len(found) > 0 && (len(found) == len(order.Action.Openings) || order.Action.Kind == protocol.MoveIn) {
 			done, err = wasDone(ctx, c, key, order.Action)
 			progressed()
 		}
@@ -149,16 +150,21 @@ type register map[[2]string]protocol.AccountID
 
 func (r register) add(account protocol.AccountID, name, memberNo string) {
 	name = protocol.NameKey(name)
-	for _, key := range [][2]string{{name}, {name, strings.ToLower(memberNo)}} {
+	for _, key := range [][2]string{{name}, {name, numberKey(memberNo)}} {
 		r[key] = cmp.Or(r[key], account)
 	}
+}
+
+// numberKey leaves out the zeros in front of an old number, which a spreadsheet drops.
+func numberKey(memberNo string) string {
+	return strings.ToLower(cmp.Or(strings.TrimLeft(memberNo, "0"), memberNo))
 }
 
 // find also returns the member's NameKey.
 func (r register) find(member *protocol.Opening) (row Duplicate, key string) {
 	key = protocol.NameKey(member.Name)
 	row = Duplicate{Name: member.Name, MemberNo: member.MemberNo, Account: r[[2]string{key}]}
-	if same := r[[2]string{key, strings.ToLower(member.MemberNo)}]; same != 0 && member.MemberNo != "" {
+	if same := r[[2]string{key, numberKey(member.MemberNo)}]; same != 0 && member.MemberNo != "" {
 		row.Account, row.Certain = same, true
 	}
 	return row, key
