@@ -37,8 +37,7 @@ type gang struct {
 	watches map[peer.Topic]*watch
 	baits   []*bait
 
-	falseState     []byte                          // see snapshots.go
-	falseManifests map[protocol.Hash]protocol.Hash // by the true ones
+	falsehoods map[protocol.Hash][]byte // in place of each true manifest and piece; see snapshots.go
 
 	certified   uint64 // by any honest node
 	certifiedAt time.Time
@@ -81,7 +80,7 @@ const (
 )
 
 func (w *world) drawGang(r *rand.Rand) *gang {
-	g := &gang{world: w, random: r, first: map[conversation][]byte{}, watches: map[peer.Topic]*watch{}, falseManifests: map[protocol.Hash]protocol.Hash{}}
+	g := &gang{world: w, random: r, first: map[conversation][]byte{}, watches: map[peer.Topic]*watch{}, falsehoods: map[protocol.Hash][]byte{}}
 	f := w.founding.Committee().F()
 	liars := shuffled(r, w.machines)[:oneOf(r, 0, f-1, f, f, f)]
 	g.size = len(liars)

@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -64,29 +67,24 @@ func (w *world) awaitWholeArchives() {
 	})
 }
 
-// poison is what a liar makes of its answer about a snapshot. The gang's false state is an old checkpoint, which
-// loads without complaint, under the name of a new one.
+// poison is what a liar makes of its answer about a snapshot.
 func (g *gang) poison(from *machine, topic peer.Topic, answer []byte) []byte {
 	parts, err := catchup.Unpack(answer[1:])
 	if err != nil || answer[0] != 0 || len(parts) == 0 {
 		return answer
 	}
-	if files, _ := filepath.Glob(filepath.Join(from.home.StoreDir(), "checkpoints", "*.state")); g.falseState == nil && len(files) > 0 {
-		g.falseState = must(os.ReadFile(files[0]))
-	}
 	switch topic {
 	case catchup.TopicOffer:
 		for i, raw := range parts {
-			m := must(protocol.DecodeSnapshot(raw)).Manifest
-			truth := m.Hash(g.founding.Ledger)
-			m.Size, m.Pieces = min(int64(len(g.falseState)), protocol.PieceSize), []protocol.Hash{protocol.HashOf(g.falseState)}
-			if vote := m.Vouch(g.judge.roster, from.home.Key); vote != nil {
-				parts[i], g.falseManifests[truth] = vote.Encode(), m.Hash(g.founding.Ledger)
+			if vote := g.falsify(from, must(protocol.DecodeSnapshot(raw)).Manifest).Vouch(g.judge.roster, from.home.Key); vote != nil {
+				parts[i] = vote.Encode()
 			}
 		}
 	case catchup.TopicPiece:
-		id := oneOf(g.random, protocol.Hash(parts[0]), g.falseManifests[protocol.Hash(parts[0])])
-		parts = [][]byte{id[:], g.falseState}
+		parts[1] = g.falsehoods[protocol.HashOf(parts[1])]
+		if !oneIn(g.random, 4) {
+			parts[0] = g.falsehoods[protocol.Hash(parts[0])]
+		}
 	case catchup.TopicHistory:
 		if oneIn(g.random, 2) {
 			return nil
@@ -95,6 +93,24 @@ func (g *gang) poison(from *machine, topic peer.Topic, answer []byte) []byte {
 	}
 	g.done["lies about snapshots"]++
 	return append([]byte{0}, catchup.Pack(parts)...)
+}
+
+// falsify returns the manifest of a checkpoint that loads without complaint, but goes on from another outcome.
+func (g *gang) falsify(from *machine, m protocol.Manifest) *protocol.Manifest {
+	ledger, checkpoints := g.founding.Ledger, disk.Series{FS: disk.OS, Folder: filepath.Join(from.home.StoreDir(), "checkpoints"), Suffix: ".state"}
+	state, err := os.ReadFile(checkpoints.Path(m.Outcome.Height))
+	if err != nil { // It has just been pruned.
+		return &m
+	}
+	truth, outcome, end := m.Hash(ledger), m.Outcome.Hash(ledger), len(state)-4
+	state[bytes.Index(state, outcome[:])] ^= 1
+	binary.BigEndian.PutUint32(state[end:], disk.Checksum(state[disk.HeaderSize:end]))
+	for i, piece := range slices.Collect(slices.Chunk(state, protocol.PieceSize)) {
+		g.falsehoods[m.Pieces[i]], m.Pieces[i] = piece, protocol.HashOf(piece)
+	}
+	lie := m.Hash(ledger)
+	g.falsehoods[truth] = lie[:]
+	return &m
 }
 
 func isAboutSnapshots(topic peer.Topic) bool {
