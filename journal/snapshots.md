@@ -43,6 +43,42 @@ It needs all nodes to have checkpoints at the same heights. They already did, si
 - **A node with an index tries blocks for 30 s first.** Otherwise a node that was off for a minute of a burst would save seconds, and answer no reads for many minutes.
 - **A backup's checkpoint is trusted if the backup has the node's key.** From any other folder it needs the f+1 signatures, which each node gathers for its own checkpoints.
 
+## A far node
+
+A node 300 ms away, with commands filling half of its 50 Mbit/s, never rejoined. The line leaves it 2.7 MB/s with which to gain. There were three causes.
+
+| Cause | Change | What that gave |
+|---|---|---|
+| A call on a new link outlasted the hedge of 500 ms, so two or three peers sent the same blocks. Every peer was also tried in turn, each with a cold uplink. | The hedge allows three round trips more, and far peers are not tried for the sake of it. | Blocks came at about 4.9 MB/s, where they had come at about 3. |
+| The fetch ended four replies after the news, however far behind it was. | Full replies do not count. | With the first change, the session began about a second behind, where it had begun some fifteen seconds behind. |
+| The engine needs 10 to 17 s to draw level from there, and was sent back to the archives after 10. | It gets 80 round trips more, up to 20 s. | The first session succeeds. |
+
+**It still misses the 60 s that we wanted,** with the brief's membership. Of 90 s, 11 went on replaying its own blocks since the checkpoint, on half a core. That also added 35 MB to the 57 s of fetching, and the session took 19.
+What is left to gain:
+
+- Each reply is asked for only once the last has come, which leaves the line idle for a sixth of the time. That is a third of the rate at which the node gains. Replies would have to be asked for by height.
+- The engine's first fetches are small, and some are duplicates, so it gets few blocks in its first eight seconds.
+
+## Measurements
+
+`bench/oldnode`, with seven nodes and the load on four cores that other work shared. The machine's load was 80 to 190, so the waits are noisy, and each row is one run. The old code was not run again:
+112 s is from another program, with four nodes and a tenth of the load.
+
+| Case | Votes after | Others' p99, in ms: usual; meanwhile; in the next minute | |
+|---|---|---|---|
+| 1.1 million blocks | 48.8 s | 218; 217; 363 | 26 s for the 149 MB, which is the line's rate; 3 s for its blocks; 4 s to load; 14 s for the blocks since |
+| 1.1 million | 49.8 s | 154; 208; 164 | |
+| 6.1 million | 34.0 s | 185; 259; 241 | Not comparable. We infer that this ledger ended just after a checkpoint, and mended the program. |
+| 6.1 million | 47.5 s | 112; 127; 94 | 40,000 blocks after its checkpoint, as the young one is |
+| Far, 30,000 members, before the changes | not in 60 s | | 27 Mbit/s of commands, by a mistake in the program |
+| The same, after the first two changes | not in 90 s | | Likewise. At 25 Mbit/s it caught up in 26 s, and its session was then ended. |
+| Far, 30,000 members | 50.2 s | | |
+| Far, 300,000 members | 95.1 s | 355; 764; 316 | A test ran on the same cores. |
+| Far, 300,000 members | 90.3 s | | |
+
 ## What failed
 
+- History first came at a fixed 16 Mbit/s, with a setting for more. On a wide line that was several times slower than the old replay, unless the operator knew of the setting. It now takes a third of the best speed that the node has seen.
+- A node took the best offer half a second after the first that had f+1 votes. Liars could keep an old checkpoint on loan at one honest node, and answer first with that. It now waits up to five seconds while any higher offer lacks votes.
+- The simulation's liars first offered an old checkpoint under a new name. A node that was made to believe them healed itself, by fetching its history and replaying it, so the planted bug went unseen. They now change the state.
 - The older checkpoints were first removed after the snapshot was put in place. The test that cuts the power at every write found that one could survive, and that the node then chose it once its gap was filled, and replayed everything.
