@@ -91,13 +91,10 @@ func (s *Store) Adopt(ctx context.Context, ledger protocol.Hash, snapshot *proto
 	if err := errors.Join(s.keepForIndex(height), removeCheckpoints(s.checkpoints, above(0))); err != nil {
 		return s.check(err)
 	}
-	if err := s.KeepSignatures(snapshot); err != nil {
-		return err
-	}
 	if err := s.checkpoints.FS.Rename(incomingOf(s.checkpoints).Path(height), s.checkpoints.Path(height)); err != nil {
 		return s.check(err)
 	}
-	return s.check(disk.SyncFolder(s.checkpoints.FS, s.checkpoints.Folder))
+	return s.KeepSignatures(snapshot) // which also makes the new name durable
 }
 
 // Extend durably appends certified blocks that no ledger has applied, with the verified certificate of the last. That
