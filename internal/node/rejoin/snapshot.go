@@ -55,7 +55,11 @@ func (r *Rejoiner) wantsSnapshotAtOnce() bool {
 
 func (r *Rejoiner) offer(ctx context.Context) *protocol.Snapshot {
 	height, _ := r.Replica.Progress()
-	return r.Peers.Offer(ctx, r.Members.Roster(), height, r.Replica.Store.Receiving())
+	offer := r.Peers.Offer(ctx, r.Members.Roster(), height, r.Replica.Store.Receiving())
+	if height, _ = r.Replica.Progress(); offer != nil && offer.Outcome.Height <= height { // The blocks have come meanwhile.
+		return nil
+	}
+	return offer
 }
 
 // awaitOffer asks for a snapshot after a wait, and then again and again. It returns nil only when ctx ends.
