@@ -70,6 +70,7 @@ What is left to gain:
 | 1.1 million | 49.8 s | 154; 208; 164 | |
 | 6.1 million | 34.0 s | 185; 259; 241 | Not comparable. We infer that this ledger ended just after a checkpoint, and mended the program. |
 | 6.1 million | 47.5 s | 112; 127; 94 | 40,000 blocks after its checkpoint, as the young one is |
+| 3 million members, four nodes | 279 s | 105; 337; 126 | A 1.0 GB snapshot. To fit the disk, the program was changed: no device had paid, and the ledger ended about 0.4 of the way to its next checkpoint. Builds and tests ran on the same cores. |
 | Far, 30,000 members, before the changes | not in 60 s | | 27 Mbit/s of commands, by a mistake in the program |
 | The same, after the first two changes | not in 90 s | | Likewise. At 25 Mbit/s it caught up in 26 s, and its session was then ended. |
 | Far, 30,000 members | 50.2 s | | |
@@ -78,7 +79,7 @@ What is left to gain:
 
 ## What failed
 
-- On a slow network, the blocks could overtake an offer while it was on its way. The node then fetched a snapshot from below its own height, and started over for nothing. Seed 23 of the simulation lost over 20 s to that at each of two handovers, and ran out of time. Such an offer is now dropped.
+- On a slow network, the blocks could overtake an offer while it was on its way. The node then fetched a snapshot from below its own height, and started over for nothing. Seed 23 of the simulation lost over 20 s to that at each of two handovers, and ran out of time. Such an offer is now dropped. **That seed has not been seen to pass since.** Seed 4430263, at 1b5ce478, also ran out of time while two newcomers took snapshots on a slow network, and has not been looked into.
 - History first came at a fixed 16 Mbit/s, with a setting for more. On a wide line that was several times slower than the old replay, unless the operator knew of the setting. It now takes a third of the best speed that the node has seen.
 - A node took the best offer half a second after the first that had f+1 votes. Liars could keep an old checkpoint on loan at one honest node, and answer first with that. It now waits up to five seconds while any higher offer lacks votes.
 - The simulation's liars first offered an old checkpoint under a new name. A node that was made to believe them healed itself, by fetching its history and replaying it, so the planted bug went unseen. They now change the state.
