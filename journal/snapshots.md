@@ -84,3 +84,4 @@ What is left to gain:
 - A node took the best offer half a second after the first that had f+1 votes. Liars could keep an old checkpoint on loan at one honest node, and answer first with that. It now waits up to five seconds while any higher offer lacks votes.
 - The simulation's liars first offered an old checkpoint under a new name. A node that was made to believe them healed itself, by fetching its history and replaying it, so the planted bug went unseen. They now change the state.
 - The older checkpoints were first removed after the snapshot was put in place. The test that cuts the power at every write found that one could survive, and that the node then chose it once its gap was filled, and replayed everything.
+- The test of a node that is far behind ran out of its two minutes in two runs of CI, with a load of 100 to 200 on 32 cores. In the second, its set-up took 100 s, and the node itself was whole and indexed 17 s after it started. The set-up now sends its 80 orders from eight callers, and the limit is unchanged. Under the race detector, at a load of about 35, the test took 67 s before and 49 s after (one run each).

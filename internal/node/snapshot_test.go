@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,7 +117,11 @@ func TestLong_ANodeThatIsFarBehindKeepsItsBlocksAndItsIndexAcrossASnapshot(t *te
 	for left := c.health(1).Certified; c.health(1).Certified < left+300; { // so that a certificate is kept in between
 		c.awaitSyncs(checkpointWork)
 	}
-	c.padArchive(80) // more than one span
+	var stewards sync.WaitGroup
+	for range 8 {
+		stewards.Go(func() { c.padArchive(10) }) // more than one span in all
+	}
+	stewards.Wait()
 	c.awaitSyncs(2 * checkpointWork)
 	c.Nodes[0].Env = []string{quirkVariable + "=" + withoutHistory}
 	c.start(0)
