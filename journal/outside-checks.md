@@ -502,3 +502,50 @@ The load was about 150 to 320. Seed 8900001 is `make check-outside`, with its pr
 The restart's author reported more runs. `wipe_4` failed once while the check still assumed consecutive account numbers. On b05f1f4b, 4221 `wipe_4` and 4222 `restore_7` held, and 4223 `snapshots_7` was stopped after 17 s to spare the machine. Only that author ran `snapshots_7_together`, on an earlier commit, and it held.
 
 No check here aims at the lobby's waits, tills for staff, `regain_device`, `charge_payer`, a closed account giving its grant back, or an upgrade from version 1.
+
+## The check of de4266b4
+
+This commit has snapshots, packed entries, the measured timeouts, the lobby's notices and the new HTTP server. A model that wrote none of the system's code read the changed tests and ran each seed once.
+
+### The second reading
+
+It read every change to an existing test, checker, workload, planted bug or promise from 7021b254 to 430a9a65. It also read e9e963cc, and the changes to the checks since 3583f250.
+
+| The change | Why it showed less | Now |
+|---|---|---|
+| In 47ce9a03, a till at a crowded node had to hear of a bar with only one receipt waiting. | So small a till no longer puts off its read. With 200 receipts the test **failed**: a till that had just synced took a barred device's receipt. | 823ac33e mends the client, and the test has 200 receipts. |
+| The same commit dropped the limit of 70 s on a wait in a crowd that never ends. | Such a wait then had no limit. | 562e71d7 brings back both the limit and its test. |
+| The same commit had one node give old answers, where all had. | The workload was easier, though the old one still passed. | It is as it was. |
+| In 3cfb6707, two tests of a steward's floods count the blocks and the CPU that go by during a sync, in place of five seconds. | A stall that costs neither, such as a sleep with a lock held, passes until the test's deadline of 100 to 120 s. This was found by reading. | **This remains.** A failed sync now fails those tests, which it did not before. |
+
+These were judged no weaker:
+
+- The third test of 3cfb6707 keeps its two seconds as CPU, and applying a block waits for nothing.
+- e9e963cc lengthens a browser test's wait from 90 to 170 s. The wallet may rest for 90 s by design, so the old wait was wrong, and the outcome that it demands is the same.
+- The simulation counts an emptied node as a fault until its archive is whole. Before snapshots, a node that voted had a whole archive, and the runbook still counts it so.
+- The lobby's tests follow its new design. It wakes devices in order of arrival, and lets a few large reads through while refills wait.
+- The disk on which a vote cannot be saved now fails the block log, where votes have moved. Only a unit test fails the old file.
+- Q4 has one new exception, for checking a name. No other promise was reworded, and no existing workload file or seed was changed.
+
+The lab's devices plan a sync with the wallet's own function. They are told their link's usual handshake, which a wallet knows only if it has stayed open since it last had signal. A wallet that is opened afresh may make more connections than the lab counts.
+
+### The runs
+
+The load was about 70 to 200. Seed 9100001 is `make check-outside`, with its programs side by side.
+
+| Commit | Program and seed | Result |
+|---|---|---|
+| de4266b4 | protocol 9100001 900 | Held, through all 33 kinds of fault and 160,074 saved spends. All 83 doctorings were caught. No node held over 204 MiB. 141 showed, as expected. |
+| de4266b4 | commands 9100001 150 | Held, with 3,179 commands, of which 835 were killed. |
+| de4266b4 | losses 9100001; tills 9100001 | All nine and all eight stories held. |
+| de4266b4 | protocol 9100002 `snapshots_7_together`, 9100003 `restore_7`, 9100004 `mirror_7`; each 12 | Held. Every doctoring that applied was caught. |
+| 87908292 | protocol 9100005 `wipe_4`, 9100006 `lose_engine_7`, 9100007 `wipe_3`, 9100008 `snapshots_7`, 9100009 `needless`; each 12 and not doctored | Held. |
+
+**None of those runs aims at a certified snapshot,** since a node offers one only if it saves 128 MiB. So three more used a build of 45ddc7fd with two constants replaced through `go build -overlay`: `leastSaving` was 0, and `defaultCheckpointWork` was 2,000. They were not doctored, and had no liar.
+
+| Program and seed | Result |
+|---|---|
+| protocol 9100011 240, with `wiped,in_turn,back_in_the_dark,restored,rolled_back,damaged,rot,new_committee,kill_all,power_cut,long_absence` | Held, through 15 snapshots and 97,242 saved spends. Each of the 15 logged `cannot keep a snapshot for audits`, since `Store.Adopt` links the opening before the checkpoint has its name. That costs only a longer audit. |
+| protocol 9100012 `wipe_4`, 9100013 `wipe_3`; each 40 | Held, through 13 snapshots each. |
+
+The Python devices neither pack their entries nor wait in the lobby. [The list of promises](../checks/PROMISES.md) has eleven new ones, and says which no record checks.
