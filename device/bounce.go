@@ -37,10 +37,17 @@ type strayFact struct {
 // stray returns a spend's Progress if it has strayed. So has any whose fate is from before an accepted loss.
 func (s *state) stray(seq uint64) (_ Progress, strayed bool) {
 	f, found := s.strays[seq]
-	if found && s.counts(f.epoch) {
+	if found && (s.counts(f.epoch) || s.outlivesEntry(seq)) {
 		return f.Progress, true
 	}
 	return Saved, seq > s.log.base.Seq && (found || seq <= s.doubted())
+}
+
+// outlivesEntry reports whether a stray is kept though the log has dropped its entry.
+// A name lasts for good, and must never answer that a refused payment was made.
+func (s *state) outlivesEntry(seq uint64) bool {
+	progress := s.strays[seq].Progress
+	return seq <= s.log.base.Seq && (progress == Refused || progress >= displaced) && s.hasNames()
 }
 
 // strayed yields the numbers of those in the log, in order.
@@ -196,8 +203,16 @@ func (s *state) readStray(c *codec.Codec) {
 // appendStrays adds the strays to a record, and drops those that no longer matter.
 func (s *state) appendStrays(b []byte) []byte {
 	maps.DeleteFunc(s.strays, func(seq uint64, f strayFact) bool {
-		return seq <= s.log.base.Seq || f.Progress == Confirmed && s.counts(f.epoch) && s.doubted() < seq && seq <= s.Confirmed
+		if seq <= s.log.base.Seq {
+			return !s.outlivesEntry(seq)
+		}
+		return f.Progress == Confirmed && s.counts(f.epoch) && s.doubted() < seq && seq <= s.Confirmed
 	})
+	for _, seq := range slices.Sorted(maps.Keys(s.strays)) {
+		if s.outlivesEntry(seq) {
+			b = appendPart(b, partStray, &stray{seq, s.strays[seq].Progress})
+		}
+	}
 	for seq := range s.strayed() {
 		progress, _ := s.stray(seq)
 		b = appendPart(b, partStray, &stray{seq, progress})

@@ -100,3 +100,24 @@ func TestARequestWhosePaymentBouncedMayBePaidAgain(t *testing.T) {
 	bill.To = shop.Account // and another payee may use the same reference
 	fixture.Must(payer.Pay(bill))
 }
+
+func TestANamedPaymentThatBouncedIsNeverAnsweredAsPaid(t *testing.T) {
+	_, payer, shop := newPair(t)
+	payer.recent = 3
+	payer.restart()
+	good, bad := Bill{To: shop.Account, Amount: 1}, Bill{To: shop.Account + 9, Amount: 1}
+	named, batch := bad, []Bill{bad, good, good, good, good, good}
+	named.Name.Text = "hay"
+	fixture.Must(payer.Pay(named))
+	fixture.Must(payer.PayBatch("wages", batch))
+	payer.sync()
+	payer.sync()
+	for range 2 {
+		require.NoError(t, payer.compact())
+		payer.restart()
+		fixture.WantCode(t, errOf(payer.Pay(named)), Bounced)
+		rows := fixture.Must(payer.PayBatch("wages", batch)).Payments
+		require.Equal(t, []any{Refused, Bounced, Confirmed}, []any{rows[0].Progress, rows[0].Why, rows[1].Progress})
+		require.GreaterOrEqual(t, payer.log.base.Seq, rows[1].Seq, "they have left the log")
+	}
+}

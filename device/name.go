@@ -216,9 +216,14 @@ func (s *state) appendAnswers(b []byte) []byte {
 	return b
 }
 
-// answersSize is roughly what appendAnswers writes.
+func (s *state) hasNames() bool { return len(s.answers) > 0 || s.namesMoved }
+
+// answersSize is roughly what appendAnswers writes, with the strays that are kept for the names.
 func (s *state) answersSize() (size int) {
-	const overhead = 90
+	const overhead, straySize = 90, 10
+	if s.hasNames() {
+		size = straySize * len(s.strays)
+	}
 	for _, a := range s.answers {
 		size += overhead + len(a.receipt)
 	}
