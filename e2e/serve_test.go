@@ -121,6 +121,27 @@ func TestTheServiceRefusesBadCallsAndPaysNothing(t *testing.T) {
 	}
 }
 
+func TestATillTakesOnlyItsOwnCursors(t *testing.T) {
+	committee := sharedWorld(t).Committee
+	var tills []*service
+	var cursors [2]string
+	for i, bills := range []int{1, 5} {
+		w := &world{T: t, Committee: committee, work: t.TempDir()}
+		w.member(fmt.Sprint("shop", i), "0", "till")
+		s := w.service("")
+		for id := range bills {
+			s.ask("POST /v1/bills", `{"id": "%d", "amount": 100}`, id)
+			s.ask(fmt.Sprint("DELETE /v1/bills/", id), "")
+		}
+		s.hears(&cursors[i], bills)
+		tills = append(tills, s)
+	}
+	const after = "GET /v1/events?after="
+	require.Equal(t, "bad_cursor", tills[1].try(after+cursors[0], "").Error, "another till's")
+	require.Equal(t, "bad_cursor", tills[1].try(after+strings.Replace(cursors[1], "-", "-999", 1), "").Error, "one that it has not reached")
+	require.Empty(t, tills[1].ask(after+cursors[1], "").Events)
+}
+
 func TestWebhooksAreSentUntilTheyAreTakenAndInOrder(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")

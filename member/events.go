@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"ferrowmere.coop/tallyline/device/sales"
@@ -42,7 +41,7 @@ func (a Account) events(read func(*sales.Table) ([]sales.Event, error)) (list []
 		found, err := read(t)
 		list = []Event{}
 		for _, e := range found {
-			told := Event{ID: fmt.Sprintf("evt_%d-%s", t.Device, e.Place), Type: e.Type, Time: e.At.Std().UTC(), Place: e.Place}
+			told := Event{ID: "evt_" + e.Place.String(), Type: e.Type, Time: e.At.Std().UTC(), Place: e.Place}
 			switch {
 			case e.Bill != nil:
 				told.Data, told.Subject = e.Bill, e.Bill.Ref

@@ -30,16 +30,19 @@ func (e *Event) walk(c *codec.Codec) {
 	codec.Optional(c, &e.Standing, (*Standing).walk)
 }
 
-// A Place orders events. It starts with the table's Version, which goes on rising even if the table is lost.
-type Place struct{ version, index uint64 }
+// A Place orders one device's events, first by the table's Version, which goes on rising even if the table is lost.
+type Place struct {
+	device         protocol.DeviceID // not stored; it keeps another device from taking the place for one of its own
+	version, index uint64
+}
 
-const placeFormat = "%d-%d"
+const placeFormat = "%d-%d-%d"
 
-func (p Place) String() string { return fmt.Sprintf(placeFormat, p.version, p.index) }
+func (p Place) String() string { return fmt.Sprintf(placeFormat, p.device, p.version, p.index) }
 
 // ParsePlace reads what String gives. An empty text, or 0, is before every event.
 func ParsePlace(text string) (p Place, err error) {
-	if _, err := fmt.Sscanf(text, placeFormat, &p.version, &p.index); text != "" && text != "0" && (err != nil || p.String() != text) {
+	if _, err := fmt.Sscanf(text, placeFormat, &p.device, &p.version, &p.index); text != "" && text != "0" && (err != nil || p.String() != text) {
 		return p, errBadCursor
 	}
 	return p, nil
@@ -47,9 +50,9 @@ func ParsePlace(text string) (p Place, err error) {
 
 func (p Place) in(kind byte) []byte { return keyOf(kind, p.version, p.index) }
 
-func placeAt(key []byte) Place {
+func (t *Table) placeAt(key []byte) Place {
 	version, rest := firstNumber(key)
-	return Place{version, bigEndian(rest[1:])}
+	return Place{t.Device, version, bigEndian(rest[1:])}
 }
 
 var errBadCursor = protocol.Errorf(BadCursor, "this device did not give that cursor; leave it out to start from the oldest event")
@@ -203,14 +206,14 @@ func (t *Table) dropOldEvents(most uint64) {
 		if decode(value, e.walk); most == 0 || e.At.Add(eventLife) > t.Heard {
 			return
 		}
-		t.gone, most = placeAt(key), most-1
+		t.gone, most = t.placeAt(key), most-1
 		t.store.Delete(key)
 	}
 }
 
 // Events lists up to limit of those after a place, oldest first. It refuses to pass over any that it has dropped, unless it is asked for the oldest.
 func (t *Table) Events(after Place, limit int) ([]Event, error) {
-	if after.version > t.Version {
+	if after.version > t.Version || after != (Place{}) && after.device != t.Device {
 		return nil, errBadCursor
 	} else if after != (Place{}) && string(after.in(theEvents)) < string(t.gone.in(theEvents)) {
 		return nil, protocol.Errorf(BadCursor, "events are kept for 30 days, and some after that cursor are gone; look up the bills that you are waiting for, and go on with no cursor")
@@ -229,7 +232,7 @@ func (t *Table) eventsIn(kind byte, after Place, limit int) (list []Event) {
 		if len(list) == limit {
 			break
 		}
-		e := Event{Place: placeAt(key)}
+		e := Event{Place: t.placeAt(key)}
 		decode(value, e.walk)
 		list = append(list, e)
 	}
