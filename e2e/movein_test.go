@@ -42,6 +42,8 @@ func TestACooperativeMovesInWithItsBalances(t *testing.T) {
 	w.refused("already_imported", "account import STEWARD changed.csv --namesakes")
 	w.write("padded.csv", strings.NewReplacer("A17", "B17", "10000119", "010000119").Replace(members))
 	w.refused("already_imported", "account import STEWARD padded.csv --namesakes")
+	w.write("titled.csv", strings.NewReplacer("Uper", "Mr Uper", "Lower", "Ms Lower").Replace(members))
+	w.says(w.refused("already_imported", "account import STEWARD titled.csv").Message, "line 2: Mr Uper has account "+upper)
 	w.equal("accounts", w.do("overview STEWARD").Accounts, 2)
 
 	w.do("account rename STEWARD %s Upper", upper)

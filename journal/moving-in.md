@@ -21,8 +21,13 @@ The debts wait as the reserve's escrow. The invariant and the draining of a lowe
 Paying all the credits in the last part's block would hold up syncs, and would push every earlier height out of the ledger's memory. So a block pays 4,096, and the importer keeps blocks coming.
 
 A part is named by a hash of the whole list, without its keys. Plain imports are named by their keys, so a second folder opens everyone again, and here that would double every balance.
-The same name lets another folder finish a move whose folder is lost. A changed file has another hash, so the importer also refuses a line whose name and old number are both an account's.
+The same name lets another folder finish a move whose folder is lost. A changed file has another hash, so the importer also refuses a line whose old number is an account's.
 `--namesakes` does not lift that, since every large file needs the flag: our made-up 300,000 had 12,317 namesakes.
+
+At first only the importer checked that, and only if the name matched too. A review brought balances twice with titles before the names, and with two imports at once of one list in two orders.
+So the ledger now refuses an old number that it has. It keeps a set of their hashes, which it builds from the accounts when it opens, so checkpoints are unchanged. Its cost has not been measured.
+That rule alone would let two long imports each bring half of the numbers, and neither could ever finish. So while some books are partly in, no other order may begin to bring old numbers.
+A list with old numbers now reads all accounts, however short it is.
 
 The search for namesakes had the nodes walk every account for each 2,000 names, and on a second run for each 400. A long file now reads all the names once.
 
@@ -45,5 +50,6 @@ We saved one small file in 64 ways that people and spreadsheets do. None was mis
 
 ## What is left
 
-A move that nobody finishes keeps its debts in and its credits unpaid, and no order undoes it. It takes the same file to finish.
+A move that nobody finishes keeps its debts in and its credits unpaid, and no order undoes it. It takes the same file to finish, and until then no other import can bring old numbers.
+The ledger sees one part at a time. If a number in a later part is taken between the importer's last check and its first part, the move can never be finished. An order that undoes a move would mend both.
 Two files with no old numbers, which differ in any row, are two moves to the ledger. Only the warning about namesakes stops the second.

@@ -85,6 +85,7 @@ const (
 	NameUsed          Code = "name_used"
 	KeyContested      Code = "key_contested"
 	Unbalanced        Code = "unbalanced"
+	AlreadyImported   Code = "already_imported"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -133,6 +134,7 @@ var verdicts = []struct {
 	{Malformed, "that is malformed: it cannot be read, or it names a block that there has not been"},
 	{KeyContested, "the stewards have lately tried to replace this account's recovery key, so for up to 30 days only they can; ask them"},
 	{Unbalanced, "the opening balances do not add up to zero, so this part of them was not taken"},
+	{AlreadyImported, "an account has one of these old numbers already, or another import of balances must be finished first"},
 }
 
 // Err explains a verdict of the ledger, or NewerVersion. It is nil for OK and Repeated.

@@ -1,7 +1,10 @@
 package protocol
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
@@ -11,13 +14,29 @@ import (
 // MaxMemberNoBytes bounds the number that a member had in the old books.
 const MaxMemberNoBytes = 32
 
+// MemberNoKey is the same for two ways of writing an old number. It leaves out the zeros in front, which a spreadsheet drops.
+// It lowers only A to Z, since all nodes must agree on it whatever their version of Unicode.
+func MemberNoKey(memberNo string) string {
+	return strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r - 'A' + 'a'
+		}
+		return r
+	}, cmp.Or(strings.TrimLeft(memberNo, "0"), memberNo))
+}
+
+// HasMemberNos reports whether any of the members brings an old number.
+func HasMemberNos(members []Opening) bool {
+	return slices.ContainsFunc(members, func(o Opening) bool { return o.MemberNo != "" })
+}
+
 // A Books names one list of members whose balances add up to zero. It may take many orders, each of which is a part of it.
 type Books struct {
 	ID   ShortHash `json:"id"`
 	Rows uint64    `json:"rows"`
 }
 
-// BooksOf names a list by what the old books say of it, and not by its keys, so that nobody can bring the same balances twice.
+// BooksOf names a list by what the old books say of it, and not by its keys, so that nobody can bring the same list twice.
 // A list with no balance has the zero Books.
 func BooksOf(members []Opening) Books {
 	hasBalance := false

@@ -309,7 +309,7 @@ func (j *importJob) submit() (cli.Result, error) {
 	opened, err := j.file.orders.Submit(j.ctx, j.Client, func(opened int, _ protocol.Result) {
 		_ = bar.Set(opened) // a bar that cannot be drawn is no reason to stop
 	})
-	if protocol.CodeOf(err) == steward.AlreadyImported {
+	if protocol.CodeOf(err) == protocol.AlreadyImported {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("stopped after %d of %d accounts; run the same command again to go on: %w", len(opened), len(j.Members), err)

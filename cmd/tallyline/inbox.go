@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -256,13 +257,13 @@ func withNamesakesFlag(cmd *cobra.Command, namesakes *bool) *cobra.Command {
 // checkNames stops orders that may give a member a second account, unless namesakes are allowed.
 // An import of one member looks like any other opening, so all are checked.
 func (s *session) checkNames(orders steward.Orders, keys []ed25519.PrivateKey, allowed bool) error {
-	if allowed || !orders[0].Action.Kind.Opens() {
+	if !orders[0].Action.Kind.Opens() || allowed && (len(keys) == 0 || !protocol.HasMemberNos(orders.Openings())) {
 		return nil
 	} else if len(keys) == 0 {
 		return cli.Usagef("only a steward can check whether these members have accounts already; add --key, or --namesakes to open them unchecked")
 	}
 	found, err := orders.NamesakesLeft(s.ctx, s.Client, keys[0], s.progressed)
-	if err != nil || len(found) == 0 {
+	if err = cmp.Or(err, steward.RefuseCertain(found)); err != nil || allowed || len(found) == 0 {
 		return err
 	}
 	printDuplicates(found)

@@ -34,6 +34,7 @@ type Ledger struct {
 	ordersBy   map[Signer]int                           // how many of them each has
 	madeGood   map[protocol.DeviceID]map[claim]metClaim // state.claims, for looking up
 	markIndex  map[cell]uint32                          // into state.marks
+	memberNos  map[protocol.ShortHash]struct{}          // those in state.accountNames, by memberNoHash
 	past       past
 	reading    sync.Locker // see ReadUnder
 	inboxIndex
@@ -65,6 +66,7 @@ func (s state) open() *Ledger {
 	l.indexMarks()
 	l.indexOrders()
 	l.indexInbox()
+	l.indexMemberNos()
 	return l
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -29,7 +30,7 @@ type openingCredit struct {
 
 func (l *Ledger) moveIn(a allowedAction) protocol.Result {
 	if a.Books == (protocol.Books{}) {
-		return l.openAccounts(a)
+		return l.openOnce(a)
 	}
 	isThis, r := func(r arrival) bool { return r.Books == a.Books }, arrival{Books: a.Books}
 	if i := slices.IndexFunc(l.arrivals, isThis); i >= 0 {
@@ -40,7 +41,7 @@ func (l *Ledger) moveIn(a allowedAction) protocol.Result {
 	if r.opened > r.Rows || r.opened == r.Rows && r.held != r.owed || r.owed > maxLimits {
 		return protocol.Result{Code: protocol.Unbalanced}
 	}
-	result := l.openAccounts(a)
+	result := l.openOnce(a)
 	if result.Code != protocol.OK {
 		return result
 	}
@@ -54,6 +55,51 @@ func (l *Ledger) moveIn(a allowedAction) protocol.Result {
 	l.editAccount(protocol.Reserve).escrow += debts
 	l.arrivals = append(slices.DeleteFunc(l.arrivals, isThis), r)
 	return result
+}
+
+// openOnce opens a part's accounts, unless that could bring an old number twice.
+func (l *Ledger) openOnce(a allowedAction) protocol.Result {
+	brought := map[protocol.ShortHash]struct{}{}
+	for _, o := range a.Openings {
+		if o.MemberNo == "" {
+			continue
+		}
+		key := memberNoHash(o.MemberNo)
+		_, twice := brought[key]
+		if _, known := l.memberNos[key]; known || twice {
+			return protocol.Result{Code: protocol.AlreadyImported}
+		}
+		brought[key] = struct{}{}
+	}
+	// Books that are partly in could never be finished if another order took a number that they have yet to bring.
+	if len(brought) > 0 && l.mustWait(a.Books) {
+		return protocol.Result{Code: protocol.AlreadyImported}
+	}
+	result := l.openAccounts(a)
+	if result.Code == protocol.OK {
+		maps.Copy(l.memberNos, brought)
+	}
+	return result
+}
+
+// mustWait reports whether other books are partly in, and these have not begun.
+func (s *state) mustWait(books protocol.Books) bool {
+	return slices.ContainsFunc(s.arrivals, func(r arrival) bool { return r.opened < r.Rows }) &&
+		!slices.ContainsFunc(s.arrivals, func(r arrival) bool { return r.Books == books })
+}
+
+// memberNoHash stands for an old number in the index, which thus has no pointers for the garbage collector to follow.
+func memberNoHash(memberNo string) protocol.ShortHash {
+	return protocol.HashOf([]byte(protocol.MemberNoKey(memberNo))).ShortHash()
+}
+
+func (l *Ledger) indexMemberNos() {
+	l.memberNos = map[protocol.ShortHash]struct{}{}
+	for _, label := range l.accountNames.stored {
+		if _, memberNo := splitLabel(*label); memberNo != "" {
+			l.memberNos[memberNoHash(memberNo)] = struct{}{}
+		}
+	}
 }
 
 // payOpeningCredits pays the next few, of the first books that are all in.

@@ -65,6 +65,37 @@ func TestTheCooperativeCannotUseTheDebtsThatItHolds(t *testing.T) {
 	equal(t, w.order(parts[0]).Code, p.NameUsed)
 }
 
+func TestAnOldNumberComesOnlyOnce(t *testing.T) {
+	w := newWorld(t)
+	pair := func(debtor, creditor string) p.Action {
+		return partsOf(2, p.Opening{MemberNo: debtor, Limit: 50, Balance: -50}, p.Opening{MemberNo: creditor, Balance: 50})[0]
+	}
+	equal(t, w.order(pair("B1", "017")).Code, p.OK)
+	for range 2 {
+		for _, again := range []p.Action{pair("017", "B1"), pair("C1", "b1"), pair("17", ""), pair("C1", "c1"), partsOf(1, p.Opening{MemberNo: "0017"})[0]} {
+			equal(t, w.order(again).Code, p.AlreadyImported)
+		}
+		equal(t, w.overview().Accounts, 2)
+		w.restart()
+	}
+	unbalanced := pair("C1", "170")
+	unbalanced.Openings[1].Balance++
+	equal(t, w.order(unbalanced).Code, p.Unbalanced)
+	equal(t, w.order(pair("C1", "170")).Code, p.OK)
+}
+
+func TestNoOrderTakesAnOldNumberFromBooksThatArePartlyIn(t *testing.T) {
+	w, ada, ben := newWorld(t), p.Opening{MemberNo: "1", Limit: 50, Balance: -50}, p.Opening{MemberNo: "2", Balance: 50}
+	first, resorted := partsOf(1, ada, ben), partsOf(1, ben, ada)
+	equal(t, w.order(first[0]).Code, p.OK)
+	w.restart()
+	for _, other := range append(resorted, partsOf(1, p.Opening{MemberNo: "2"})...) {
+		equal(t, w.order(other).Code, p.AlreadyImported)
+	}
+	equal(t, w.view(w.order(first[1]).Account).Balance, 50)
+	equal(t, w.order(partsOf(1, p.Opening{MemberNo: "3"})[0]).Code, p.OK)
+}
+
 func TestManyOpeningCreditsArePaidOverSeveralBlocks(t *testing.T) {
 	const creditors = 9000
 	w, members := newWorld(t), []p.Opening{{Name: "The old bank", Limit: creditors, Balance: -creditors}}

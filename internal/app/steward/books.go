@@ -12,9 +12,6 @@ import (
 
 // This file has what an import adds when its members bring balances.
 
-// AlreadyImported refuses members whose balances would come a second time.
-const AlreadyImported protocol.Code = "already_imported"
-
 // Examples is how many lines a message lists before it sums up the rest.
 const Examples = 10
 

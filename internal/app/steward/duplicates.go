@@ -7,14 +7,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A Duplicate is a line of an import whose name an account, an earlier line or a waiting proposal has already.
+// A Duplicate is a line of an import whose name an account, an earlier line or a waiting proposal has already, or whose old number an account has.
 type Duplicate struct {
 	Line     int                `json:"line"`
 	Name     string             `json:"name"`
@@ -22,7 +21,7 @@ type Duplicate struct {
 	Account  protocol.AccountID `json:"account,omitzero"`
 	Earlier  int                `json:"earlier,omitzero"`
 	Proposal protocol.ShortHash `json:"proposal,omitzero"`
-	// Certain says that the account has the line's old number too, so that this is no namesake.
+	// Certain says that the account has the line's old number, whatever its name.
 	Certain bool `json:"certain,omitzero"`
 }
 
@@ -61,7 +60,7 @@ func RefuseCertain(found []Duplicate) error {
 	if len(certain) == 0 {
 		return nil
 	}
-	return protocol.Errorf(AlreadyImported, "%d of these members have been imported before, so nothing more was sent (%v); remove them from the file", len(certain), certain[0])
+	return protocol.Errorf(protocol.AlreadyImported, "%d of these members have been imported before, so nothing more was sent (%v); remove them from the file", len(certain), certain[0])
 }
 
 // Duplicates looks for them in a file of members. It calls progressed for each page of the ledger that it reads.
@@ -145,35 +144,31 @@ func wasDone(ctx context.Context, c *client.Client, key ed25519.PrivateKey, acti
 	return err == nil, err
 }
 
-// A register has the oldest account under each NameKey, both alone and with its old number.
+// A register has the oldest account under each {NameKey, ""} and each {"", MemberNoKey}.
 type register map[[2]string]protocol.AccountID
 
 func (r register) add(account protocol.AccountID, name, memberNo string) {
 	name = protocol.NameKey(name)
-	for _, key := range [][2]string{{name}, {name, numberKey(memberNo)}} {
+	for _, key := range [][2]string{{name}, {"", protocol.MemberNoKey(memberNo)}} {
 		r[key] = cmp.Or(r[key], account)
 	}
-}
-
-// numberKey leaves out the zeros in front of an old number, which a spreadsheet drops.
-func numberKey(memberNo string) string {
-	return strings.ToLower(cmp.Or(strings.TrimLeft(memberNo, "0"), memberNo))
 }
 
 // find also returns the member's NameKey.
 func (r register) find(member *protocol.Opening) (row Duplicate, key string) {
 	key = protocol.NameKey(member.Name)
 	row = Duplicate{Name: member.Name, MemberNo: member.MemberNo, Account: r[[2]string{key}]}
-	if same := r[[2]string{key, numberKey(member.MemberNo)}]; same != 0 && member.MemberNo != "" {
+	if same := r[[2]string{"", protocol.MemberNoKey(member.MemberNo)}]; same != 0 && member.MemberNo != "" {
 		row.Account, row.Certain = same, true
 	}
 	return row, key
 }
 
-// accountsLike returns a register with at least the accounts that have some members' names. The nodes
+// accountsLike returns a register with at least the accounts that have some members' names or old numbers. The nodes
 // walk all accounts for each page of names, so for more than a few pages it is quicker to read them all once.
+// No report finds many old numbers.
 func accountsLike(ctx context.Context, reader client.Reader, members []protocol.Opening, progressed func()) (open register, err error) {
-	if open = (register{}); len(members) > 4*protocol.MaxPage {
+	if open = (register{}); len(members) > 4*protocol.MaxPage || protocol.HasMemberNos(members) {
 		err = open.readAll(ctx, reader, progressed)
 	} else {
 		err = open.readNamesakes(ctx, reader, members, progressed)

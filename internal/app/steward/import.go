@@ -111,6 +111,8 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 		if protocol.CodeOf(err) == protocol.NameUsed && order.Action.Books != (protocol.Books{}) {
 			opened, passed = append(opened, make([]protocol.AccountID, len(order.Action.Openings))...), passed+1
 			continue
+		} else if protocol.CodeOf(err) == protocol.AlreadyImported {
+			return opened, fmt.Errorf("stopped after %d accounts: %w; once that is put right, draft the import afresh", len(opened), err)
 		} else if err != nil {
 			return opened, err
 		}
@@ -120,7 +122,7 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 		progress(len(opened), confirmation.Result)
 	}
 	if passed > 0 && passed == len(orders) {
-		return nil, protocol.Errorf(AlreadyImported, "another import has brought all these members and their balances, so nothing was opened")
+		return nil, protocol.Errorf(protocol.AlreadyImported, "another import has brought all these members and their balances, so nothing was opened")
 	}
 	return opened, nil
 }

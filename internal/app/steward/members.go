@@ -48,7 +48,7 @@ func ParseMembers(file []byte) (list MemberList, err error) {
 			}
 		}
 		member, err := parseMember(row.Cell)
-		if number := strings.ToLower(member.MemberNo); numbered[number] > 0 {
+		if number := protocol.MemberNoKey(member.MemberNo); numbered[number] > 0 {
 			return fmt.Errorf("the member number %q is on line %d too", member.MemberNo, numbered[number])
 		} else if number != "" {
 			numbered[number] = row.Line

@@ -161,7 +161,7 @@ func (s Steward) checkNames(ctx context.Context, orders steward.Orders, shown []
 			return protocol.Errorf("duplicates", "%s has an account already (%s)", namesake.Name, namesake.Account)
 		}
 	}
-	return err
+	return cmp.Or(err, steward.RefuseCertain(found))
 }
 
 // edit changes a paper, if this browser has it.
