@@ -79,7 +79,8 @@ What is left to gain:
 
 ## What failed
 
-- On a slow network, the blocks could overtake an offer while it was on its way. The node then fetched a snapshot from below its own height, and started over for nothing. Seed 23 of the simulation lost over 20 s to that at each of two handovers, and ran out of time. Such an offer is now dropped. **That seed has not been seen to pass since.** Seed 4430263, at 1b5ce478, also ran out of time while two newcomers took snapshots on a slow network, and has not been looked into.
+- On a slow network, the blocks could overtake an offer while it was on its way. The node then fetched a snapshot from below its own height, and started over for nothing. Seed 23 of the simulation lost over 20 s to that at each of two handovers, and ran out of time. Such an offer is now dropped. The seed passes at bb0f9042.
+- **Seed 4430263 still fails at bb0f9042** (`make sim FIRST=4430263 SEEDS=1`). Messages take 1.2 s each way, and two newcomers come in by snapshot. The old committee decides blocks throughout, and hands over at 378 s, but the new one is not ready at the deadline of 388 s. The newcomers' rounds of catching up take 7 and 14 s for a few blocks, so the cure is probably fewer round trips.
 - History first came at a fixed 16 Mbit/s, with a setting for more. On a wide line that was several times slower than the old replay, unless the operator knew of the setting. It now takes a third of the best speed that the node has seen.
 - A node took the best offer half a second after the first that had f+1 votes. Liars could keep an old checkpoint on loan at one honest node, and answer first with that. It now waits up to five seconds while any higher offer lacks votes.
 - The simulation's liars first offered an old checkpoint under a new name. A node that was made to believe them healed itself, by fetching its history and replaying it, so the planted bug went unseen. They now change the state.
