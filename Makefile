@@ -12,7 +12,7 @@ CORES     ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A plain `go build` lacks the tag, since Go has no default tags. Always give it: 59.4 MB against 79.6 (journal/binary-size.md).
 TAGS = -tags grpcnotrace
 
-.PHONY: help wasm build install dist run test test-long sim stories model bench fuzz check-outside mutate lint clean
+.PHONY: help wasm build install dist run test test-long test-alone sim stories model bench fuzz check-outside mutate lint clean
 
 .DEFAULT_GOAL := build
 
@@ -45,17 +45,24 @@ run: build
 
 ## test: run all but the long tests; add the race detector with TESTFLAGS=-race
 ## test-long: run the others, whose names begin with TestLong_: long fault runs, the simulation, most browser tests
-test:      WHICH = -skip
-test-long: WHICH = -run
+test:      WHICH = -skip '^TestLong_'
+test-long: WHICH = -run '^TestLong_' -skip '$(ALONE)'
+test-long: test-alone
 
 # Several packages start whole committees, from the commands in bin/. So one is tested for every
 # eight cores, the longest first, and Go's cache of results, which cannot see those commands, is not used.
 # The tests are compiled as the commands were, so that no package is compiled twice; only the race
 # detector needs cgo. Vetting is left to lint.
-LONGEST = ./web ./internal/node ./e2e ./cmd/tallyline-lab ./lab/sim ./internal/consensus ./internal/ledger
+GOTEST = TALLYLINE_TEST_BIN='$(CURDIR)/bin' CGO_ENABLED=$(if $(findstring -race,$(TESTFLAGS)),1,0) $(GO) test $(TAGS) -vet=off -count=1 -timeout 30m
+LONGEST = ./web ./internal/node ./e2e ./cmd/tallyline-lab ./lab/sim ./internal/consensus ./internal/ledger ./client
+
+# These long tests need hundreds of blocks, one after another, so busy neighbours would use up their time.
+ALONE = FarBehindKeepsItsBlocks|GoesOnFromALiarsCertificate
+test-alone: build
+	$(GOTEST) -parallel 1 -run '$(ALONE)' $(TESTFLAGS) ./internal/node
+
 test test-long: build
-	TALLYLINE_TEST_BIN='$(CURDIR)/bin' CGO_ENABLED=$(if $(findstring -race,$(TESTFLAGS)),1,0) $(GO) test $(TAGS) -vet=off \
-		-p $$(($(CORES) < 16 ? 2 : $(CORES) / 8)) -count=1 -timeout 30m $(WHICH) '^TestLong_' $(TESTFLAGS) $(LONGEST) ./...
+	$(GOTEST) -p $$(($(CORES) < 16 ? 2 : $(CORES) / 8)) $(WHICH) $(TESTFLAGS) $(LONGEST) ./...
 	@{ command -v chromium || command -v chromium-browser || command -v google-chrome; } >/dev/null || echo "Chromium is not installed, so the browser tests were skipped."
 	@test -d web/node_modules/axe-core || echo "axe is not installed, so the screens were not checked with it. Run npm ci in web/."
 
@@ -82,17 +89,26 @@ fuzz:
 	@grep -rEo --include='*_test.go' '^func Fuzz\w*' . | sed -E 's|/[^/]*:func | |' | grep -E '$(FUZZ)' | \
 		xargs -P $(FUZZJOBS) -L 1 tools/fuzz/run '$(GO)' $(FUZZTIME)
 
-## check-outside: hold a real committee under faults to checks/PROMISES.md, on the seed SEED or a new one; half an hour
+## check-outside: hold real committees under faults to checks/PROMISES.md, on the seed SEED or a new one; with -k -j2 and 8 cores, half an hour
 # Debian's python3-cryptography is for its own Python, which may not be the first on the path.
 PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
-SEED   ?= $(shell date +%s)
-check-outside: build
-	$(PYTHON) checks/protocol/clocks.py . bin
-	seed=$(SEED); echo "seed $$seed"; \
-	$(PYTHON) checks/protocol/run.py bin $$seed 900; first=$$?; \
-	$(PYTHON) checks/commands/losses.py bin $$seed || first=1; \
-	$(PYTHON) checks/commands/tills.py bin $$seed || first=1; \
-	$(PYTHON) checks/commands/run.py bin $$seed 150 && exit $$first
+SEED   := $(or $(SEED),$(shell date +%s))
+OUTSIDE = $(addprefix outside-,faults snapshots upgrade business orders losses tills mirror)
+.PHONY: outside-builds $(OUTSIDE)
+check-outside: $(OUTSIDE)
+outside-builds: build
+	$(PYTHON) checks/builds.py . bin
+$(OUTSIDE): outside-builds
+outside-faults:
+	$(PYTHON) checks/protocol/run.py bin $(SEED) 900
+outside-snapshots:
+	$(PYTHON) checks/protocol/run.py bin/snapshots $(SEED) 120 --faults snapshot_kills,snapshot_lies,in_turn,storm,new_committee
+outside-mirror:
+	$(PYTHON) checks/protocol/run.py bin $(SEED) 12 --disaster mirror_7
+outside-orders:
+	$(PYTHON) checks/commands/run.py bin $(SEED) 150
+outside-upgrade outside-business outside-losses outside-tills:
+	$(PYTHON) checks/commands/$(@:outside-%=%).py bin $(SEED)
 
 ## mutate: plant small bugs and list those that a package's own tests miss; MUTATE=device/pay.go picks folders or files
 # The ledger's exhaustive model is left out, for it would add a minute to each bug that is missed.
@@ -114,8 +130,11 @@ lint: web/node_modules/.package-lock.json
 	GOOS=js GOARCH=wasm $(GO) vet ./web/cmd/... ./web/internal/bridge
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 	cd web && node_modules/.bin/tsc && node_modules/.bin/eslint
+	web/node_modules/.bin/tsc -p examples/shop && web/node_modules/.bin/eslint -c web/eslint.config.mjs examples
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs bench
+	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs --follow-imports=silent checks/builds.py checks/protocol/snapshots.py \
+		$(addprefix checks/commands/,business.py service.py upgrade.py)
 
 # TypeScript and ESLint for lint, and axe for the browser tests.
 web/node_modules/.package-lock.json: web/package-lock.json

@@ -36,3 +36,4 @@ func TestARefusalToPayNeedsItsCauseInTheHistory(t *testing.T)   { run(t, "unpaid
 func TestAnHonourLapsesByItsOwnClaimWindow(t *testing.T)        { run(t, "lapsed") }
 func TestOverBudgetNeedsThatManyBytes(t *testing.T)             { run(t, "budget") }
 func TestAHandoverIsPutOffOnlyWithCause(t *testing.T)           { run(t, "put_off") }
+func TestALiarIsExcusedOnlyItsOwnLie(t *testing.T)              { run(t, "charged") }

@@ -301,7 +301,7 @@ def void_invitation():
 
 def unpaid():
     """From height 5 the cooperative has 100, and account 1 owes 50 and has been made good 7 for the spend 3:4, which is account 2's."""
-    c = checker(balance=defaultdict(check.Series), owes=defaultdict(check.Series), limit=defaultdict(check.Series), lent=check.Series(), owner={3: 2},
+    c = checker(balance=defaultdict(check.Series), owes=defaultdict(check.Series), limit=defaultdict(check.Series), lent=check.Series(), moving_in=check.Series(), owner={3: 2},
                 lines=defaultdict(list, {1: [Some(kind="made_good", ref="3:4", amount=7, height=5)]}))
     c.balance[0].set(5, 100)
     c.balance[1].set(5, -50)
@@ -331,6 +331,16 @@ def budget():
     c = checker(signed=defaultdict(list, {("sync", 1): [{"t": t, "hash": t, "size": (1 << 20) - 128} for t in (1, 2, 2, 3)]}))
     assert [c.over_budget({"t": t}, 1, "sync") for t in (2, 3)] == [False, True]
     assert not c.over_budget({"t": 3}, 2, "sync") and not c.over_budget({"t": 3}, 1, "receipt")
+
+
+def charged() -> None:
+    """From 10 s to 20 s, node a lies about snapshots. At 15 s another names it, or node b, and its log says why."""
+    for name, kinds, right in ("a", ["catch_up"], True), ("a", ["catch_up", "equivocation"], False), ("a", [], False), ("b", ["catch_up"], False):
+        c = checker(went_back=check.NEVER, starts={0: [{"t": 0}]}, events={
+            "twinned": [], "lying": [{"t": 10, "name": "a"}], "whole": [{"t": 20}], "charged": [{"t": 19, "node": 0, "name": name, "kind": kind} for kind in kinds],
+            "status": [{"t": 15, "sent": 15, "node": 0, "reply": {"health": {"liars": [name]}}}]})
+        c.named_liars()
+        assert bool(c.broken) != right, (name, kinds, c.broken)
 
 
 globals()[sys.argv[1]]()

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -18,12 +17,10 @@ const (
 	firstRushWait, LongestRushWait = 70 * time.Second, 100 * time.Second
 	// staleAfter is the age at which an answer no longer shows that there is a rush. A rush ends sooner after its last block.
 	staleAfter = 5 * time.Second
-	// doubt is two standard deviations of the square root of a count of chance events.
-	doubt = 1
 )
 
-// An Appointment is a device's plan to come back for its receipts. Give it to Await, and then to the
-// next Exchange. Any client will do for either, though one with the same Transport saves a connection.
+// An Appointment is a device's plan to come back for its receipts, or for the news that it has put off. Give it to Await, and then
+// to the next Exchange. Any client will do for either, though one with the same Transport saves a connection.
 type Appointment struct {
 	waiting
 	soonest time.Time // until then it stays away
@@ -36,13 +33,16 @@ type Appointment struct {
 	refill lastRefill
 }
 
+// AtNode reports whether Await will wait at a node, as it does during a rush and just after. Otherwise it only sleeps.
+func (a *Appointment) AtNode() bool { return a != nil && a.rush }
+
 // appoint plans the next visit. The wait is random, so that a crowd does not return as one.
 func (c *Client) appoint(x *exchange) (*Appointment, time.Duration) {
 	if x.Waiting == 0 {
-		return nil, 0
+		return c.appointForNews(x), 0
 	}
 	last, now := x.plan.Keeps, time.Now()
-	a := &Appointment{rush: x.rush, gaveUp: x.gaveUp, refill: x.refill}
+	a := &Appointment{rush: x.rush, gaveUp: x.gaveUp, refill: x.refill, waiting: waiting{came: now, inRush: x.rush}}
 	if c.leave(a); !x.rush {
 		wait := c.between(comeBackAfter/2, comeBackAfter*3/2)
 		a.soonest = now.Add(wait)
@@ -54,6 +54,8 @@ func (c *Client) appoint(x *exchange) (*Appointment, time.Duration) {
 	a.id, a.until, a.term, a.stoppedSince = x.device.Identity(), UntilCalm, firstTerm, max(till.StoppedSince, 1)
 	if c.Roster().Committee().Rules < 2 {
 		a.term = wait + x.lag
+	} else if last.AtNode() && last.until == UntilCalm && !last.woken { // It is the same rush.
+		a.term = last.term
 	}
 	if a.trusted, a.latest = now.Add(a.term-x.lag), now.Add(wait); now.Before(x.refill.lasts) {
 		a.balance, a.latest = &a.refill.balance, earlier(now.Add(max(payersTurn-x.deferred, wait)), x.refill.lasts)
@@ -77,8 +79,22 @@ func (c *Client) appoint(x *exchange) (*Appointment, time.Duration) {
 			a.soonest = now.Add(wait / 2)
 		}
 		a.until, a.latest, a.failed = UntilTurn, now.Add(wait-longestInLine), false
+	} else if !a.payers.areMany() { // A busier payee reads instead, which gets past any liars.
+		a.liars = c.Roster().Committee().F()
 	}
 	return a, wait
+}
+
+// appointForNews returns nil unless the exchange has put off its news. The longer the rush was, the longer the line may be.
+func (c *Client) appointForNews(x *exchange) *Appointment {
+	if !x.fatesFirst || x.Lines > 0 {
+		return nil
+	}
+	term := max(x.plan.Keeps.term, firstTerm)
+	latest := time.Now().Add(c.between(3*term/2, 5*term/2))
+	a := &Appointment{rush: true, refill: x.refill, waiting: waiting{id: x.device.Identity(), until: UntilIdle, term: term, trusted: latest, latest: latest, came: latest}}
+	c.leave(a)
+	return a
 }
 
 // leave notes what the client knows, for the next one.
@@ -106,13 +122,16 @@ func (c *Client) Await(ctx context.Context, a *Appointment) error {
 	if err := sleepUntil(ctx, a.soonest); err != nil || !a.rush {
 		return err
 	}
-	c.unhurried.Store(true)
-	defer c.unhurried.Store(false)
-	if c.resume(a); a.until == UntilTurn {
+	defer c.ease(true, true)()
+	if c.resume(a); a.until == UntilIdle {
+		c.awaitIdle(ctx, &a.waiting)
+		a.woken = true
+		return ctx.Err()
+	} else if a.until == UntilTurn {
 		a.waitForTurn()
 	}
 	told := c.stand(ctx, &a.waiting)
-	a.woken = told && (a.until == UntilCalm || a.rushBegan.IsZero())
+	a.woken = told && (a.until == UntilCalm || !a.inRush)
 	return ctx.Err()
 }
 
@@ -128,13 +147,7 @@ type payerCount struct {
 	at            time.Time
 }
 
-// untilLast is the least time that the remaining payers can be expected to take, at the pace at which the
-// others have come. Only a device with no seat uses it, and a wrong guess costs it a connection or part of a term.
-func (p payerCount) untilLast(rushBegan time.Time) time.Duration {
-	few, many := max(math.Sqrt(float64(p.waiting))-doubt, 0), math.Sqrt(float64(p.came))+doubt
-	rest := float64(p.at.Sub(rushBegan))*few*few/(many*many) - float64(time.Since(p.at))
-	return time.Duration(min(max(rest, 0), float64(longestTerm)))
-}
+func (p payerCount) areMany() bool { return p.came+p.waiting > smallRead }
 
 // lagOf is how old an answer was when it was asked for.
 func lagOf(account *protocol.AccountView, asked protocol.Time) time.Duration {

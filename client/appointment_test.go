@@ -198,25 +198,52 @@ func TestAfterAShortRushALiarHoldsAPayeeOnlyBriefly(t *testing.T) {
 	})
 }
 
-func TestAPayeeWithNoSeatJudgesTheRushByItsOwnPayers(t *testing.T) {
+// busy gives the shop 600 more receipts, of which two thirds are from a payer who has synced.
+func (o *outage) busy() *outage {
+	early := o.newMember(1000)
+	for i := range 600 {
+		fixture.Must(o.shop.Receive([]member{early, early, o.payer}[i%3].pay(o.shop, 1)))
+	}
+	early.sync()
+	return o
+}
+
+func TestAPayeeThatLosesASeatWhichItHasJustFoundSoonAsksAgain(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, 160*time.Second) // its payers would take 200 s at the pace so far
-		early, began := n.newMember(1000), time.Now().Add(-400*time.Second)
-		for i := range 600 {
-			fixture.Must(o.shop.Receive([]member{early, early, o.payer}[i%3].pay(o.shop, 1)))
-		}
-		early.sync()
-		o.began = began
-		o.wait = func(context.Context, Wait) (Advice, error) {
-			if time.Now().Before(o.ends) {
-				return Advice{Word: NoSeat, RushFor: time.Since(began), Notices: o.advise(NoSeat).Notices}, nil
+		for range 5 {
+			o := newOutage(n, 10*time.Second)
+			o.wait = func(context.Context, Wait) (Advice, error) {
+				if time.Now().Before(o.ends) {
+					return Advice{StayAway: time.Until(o.ends), Notices: o.advise(NoSeat).Notices}, nil
+				}
+				return Advice{}, errors.New("connection reset")
 			}
-			return Advice{Word: ReadNow}, nil
+			o.settle()
+			require.Less(t, time.Since(o.ends), 4*time.Second)
 		}
-		o.settle()
-		require.WithinRange(t, time.Now(), o.ends, o.ends.Add(26*time.Second))
-		require.LessOrEqual(t, o.waits, 7, "asking every 22 s would take nine")
 	})
+}
+
+func TestAfterARushABusyPayeeLearnsItsFatesFirstAndItsNewsWhenTheNodeIsIdle(t *testing.T) {
+	for name, c := range map[string]struct{ idleIn, least, most time.Duration }{
+		"an honest node": {10 * time.Second, 10 * time.Second, 10 * time.Second},
+		"a liar":         {never, 30 * time.Second, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, n *network) {
+				o := newOutage(n, 10*time.Second).busy()
+				o.wait = func(ctx context.Context, wait Wait) (Advice, error) {
+					return Advice{Word: ReadNow}, throttle.Sleep(ctx, map[Until]time.Duration{UntilCalm: time.Until(o.ends), UntilIdle: c.idleIn}[wait.Until])
+				}
+				fates := o.visit(o.visit(nil).Appointment)
+				require.Equal(t, []any{202, protocol.Amount(610), 0, 1}, []any{len(fates.Paid), fates.Account.Balance, len(fates.News), o.syncs})
+				news := o.visit(fates.Appointment)
+				require.WithinRange(t, time.Now(), o.ends.Add(c.least), o.ends.Add(c.most))
+				require.Equal(t, []any{5, protocol.Amount(1610)}, []any{len(news.News), news.Synced.Remaining}, "the grant counts what was handed in")
+				require.Nil(t, news.Appointment)
+			})
+		})
+	}
 }
 
 func TestAPayeeThatHasUsedUpItsReadsSoonAsksToWaitAgain(t *testing.T) {
@@ -359,7 +386,7 @@ func TestInAnEndlessRushAPayeeRefillsEveryQuarterOfAnHourAndHandsInAfterAnHour(t
 		require.Len(t, last.Settled.Paid, 2)
 		require.InDelta(t, 60, time.Since(began).Minutes(), 2)
 		require.InDelta(t, 4, returns, 1)
-		require.GreaterOrEqual(t, o.syncs, 5)
+		require.InDelta(t, 6, o.syncs, 1)
 	})
 }
 

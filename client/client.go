@@ -20,6 +20,11 @@ type Options struct {
 	// Handshake, if known, is how long connecting has taken on this link at best. The client then
 	// calls other nodes only when a handshake is slow for that link, which spares a crowd two in three.
 	Handshake time.Duration
+	// Greeting, if set, returns the notices that a node showed when it last shook hands. A laden node shows
+	// them in reply to the empty call with which a browser connects.
+	Greeting func(protocol.Node) (notices []byte)
+	// Experience is for a device's clients to share, so that a new one knows whether the last met a crowd.
+	Experience *Experience
 	// Random returns a number from 0 to n-1. It picks nodes and spreads retries,
 	// and must be safe for concurrent use. Nil means math/rand's.
 	Random func(n int64) int64
@@ -36,6 +41,29 @@ type Options struct {
 	Waiting func(Trouble)
 }
 
+// Experience is how the committee has lately served a device. The zero value knows nothing.
+type Experience struct {
+	turnedAway atomic.Int32 // calls in a row that nodes have hung up on
+	calmAt     atomic.Int64 // the Unix time at which the last exchange ended, if it succeeded and saw no sign of a crowd
+}
+
+// calmLasts is longer than the time between a wallet's routine syncs, and shorter than an outage that gathers a crowd.
+const calmLasts = 3 * time.Minute
+
+func (e *Experience) note(calm bool) {
+	if calm {
+		e.calmAt.Store(time.Now().Unix())
+	} else {
+		e.calmAt.Store(0)
+	}
+}
+
+// mayBeInCrowd reports whether a whole region may be making the same call. Until a node has shaken hands, a
+// long queue looks just like a silent node. But a device that has had signal all along is not one of those who return.
+func (c *Client) mayBeInCrowd() bool {
+	return c.routine.Load() && time.Since(time.Unix(c.options.Experience.calmAt.Load(), 0)).Abs() > calmLasts
+}
+
 // DefaultPatience is a little more than a healthy committee takes.
 const DefaultPatience = 200 * time.Millisecond
 
@@ -46,8 +74,11 @@ type Client struct {
 	transport Transport
 	options   Options
 	unhurried atomic.Bool   // no member is waiting for the current call
+	routine   atomic.Bool   // nor did a member ask for it
 	crowded   atomic.Bool   // the last node to confirm a command said that refills were waiting
 	sent      atomic.Uint64 // how many calls have carried a question to a node, or may have
+	hurried   chan struct{}
+	hurry     sync.Once
 
 	mu      sync.Mutex
 	roster  *protocol.Roster
@@ -62,6 +93,9 @@ func New(roster *protocol.Roster, transport Transport, options Options) *Client 
 	if options.Patience == 0 {
 		options.Patience = DefaultPatience
 	}
+	if options.Experience == nil {
+		options.Experience = new(Experience)
+	}
 	if options.Random == nil {
 		options.Random = rand.Int64N
 	}
@@ -71,7 +105,17 @@ func New(roster *protocol.Roster, transport Transport, options Options) *Client 
 	if options.Waiting == nil {
 		options.Waiting = func(Trouble) {}
 	}
-	return &Client{transport: transport, options: options, roster: roster, served: options.First, shunned: map[protocol.PublicKey]time.Time{}}
+	return &Client{transport: transport, options: options, hurried: make(chan struct{}), roster: roster, served: options.First, shunned: map[protocol.PublicKey]time.Time{}}
+}
+
+// Hurry ends the long rests that a routine sync takes when nodes turn it away, now and for the client's life. Call it when a member is waiting.
+func (c *Client) Hurry() { c.hurry.Do(func() { close(c.hurried) }) }
+
+// ease says how little hurry there is, until end is called.
+func (c *Client) ease(unhurried, routine bool) (end func()) {
+	c.unhurried.Store(unhurried)
+	c.routine.Store(routine)
+	return func() { c.ease(false, false) }
 }
 
 // patience is how long to wait for a node before calling others too.

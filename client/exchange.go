@@ -79,7 +79,8 @@ type Exchanged struct {
 	// ComeBack is how long to wait before coming back for the receipts that are
 	// still unsettled, or 0 if there are none. It is already spread at random.
 	ComeBack time.Duration
-	// Appointment is nil if ComeBack is 0. A caller that keeps its signal gives it to Await, in place of waiting so long.
+	// A caller that keeps its signal gives the Appointment to Await, in place of waiting so long.
+	// It is nil if ComeBack is 0, unless the exchange has kept an appointment and left the news to another.
 	Appointment *Appointment
 	// Quiet says that nothing waits and the device is not one of a crowd, so this is a good time to Fill its history.
 	Quiet bool
@@ -89,8 +90,7 @@ type Exchanged struct {
 
 // Exchange carries out a plan over the client's transport. With an error, it still returns what the device had learnt by then.
 func (c *Client) Exchange(ctx context.Context, d *device.Device, p Plan) (Exchanged, error) {
-	c.unhurried.Store(p.returns())
-	defer c.unhurried.Store(false)
+	defer c.ease(p.returns(), p.Why < ForNews)()
 	if err := d.Learn(c.Roster()); err != nil {
 		return Exchanged{}, err
 	} else if p.Keeps != nil {
@@ -98,7 +98,7 @@ func (c *Client) Exchange(ctx context.Context, d *device.Device, p Plan) (Exchan
 	}
 	x := c.exchange(ctx, d)
 	err := x.run(p)
-	if x.Refilled {
+	if c.options.Experience.note(err == nil && !x.rush && !x.Crowded); x.Refilled {
 		x.Appointment, x.ComeBack = c.appoint(x)
 	}
 	return x.Exchanged, err
@@ -134,6 +134,8 @@ type exchange struct {
 	gaveUp bool          // its read took too long
 	lag    time.Duration // how old the answer was that said that there is a rush
 
+	fatesFirst bool // it may be one of a crowd that waited out a rush, so its news waits until all have their fates
+
 	reading
 	proving  singleflight.Group
 	inOffice atomic.Bool // a new command has been confirmed since the receipts in hand were listed
@@ -141,7 +143,7 @@ type exchange struct {
 
 func (x *exchange) run(p Plan) (err error) {
 	if x.plan = p; p.ReceiptsOnly {
-		return x.settleAlone()
+		return x.withCard(x.settleAlone())
 	}
 	done := false
 	if p.Keeps != nil {
@@ -160,7 +162,12 @@ func (x *exchange) run(p Plan) (err error) {
 	}
 	x.Crowded = x.last.Crowded
 	x.Quiet = err == nil && x.Waiting == 0 && !x.rush && (p.Keeps == nil || !p.Keeps.rush)
-	if err == nil && p.Card && x.Account != nil {
+	return x.withCard(err)
+}
+
+// withCard ends any exchange that may have read the account, since a new name voids the device's card.
+func (x *exchange) withCard(err error) error {
+	if err == nil && x.plan.Card && x.Account != nil {
 		_ = x.fetchName() // requests work without it, and the next sync tries again
 	}
 	return err
@@ -197,12 +204,8 @@ func (x *exchange) getRefill() error {
 	return err
 }
 
-// FetchName gets the name card that a device's requests carry. It uses the network only
+// fetchName gets the name card that a device's requests carry. It uses the network only
 // for a new device, and once after a change of committee.
-func (c *Client) FetchName(ctx context.Context, d *device.Device) error {
-	return c.exchange(ctx, d).fetchName()
-}
-
 func (x *exchange) fetchName() error {
 	if needed, err := x.device.NeedsName(); err != nil || !needed {
 		return err

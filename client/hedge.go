@@ -21,6 +21,9 @@ import (
 // A node shakes hands only when it has room, so a crowded committee is not sent copies.
 // Both rules are for getting past f bad nodes. If more than f are slow, the trouble is the link
 // or the committee, and the client waits. After f+1 say that they cannot answer now, it backs off.
+//
+// In a crowd every device finds its node slow, and if all called f more, the handshakes alone would keep the nodes from ever catching up.
+// So a sync that may be one of a crowd adds nodes one at a time and ever more slowly, and so does any question once f+1 nodes have signed that they are laden.
 
 const (
 	// handshakeBytes is how much can be uploaded, at worst, in the time that a handshake takes.
@@ -34,6 +37,15 @@ const (
 	// widenAfter is how long a client waits in the queues of f+1 nodes before it joins one more.
 	// It stays in those queues, because it would otherwise lose its place.
 	widenAfter = 20 * time.Second
+	// Such a sync joins a second queue after about routineSlack more than a handshake usually takes. Each gap after that is twice as long.
+	routineSlack = time.Second
+	// ladenAllowance is how much longer a laden committee is given. A full node aims to answer within it.
+	ladenAllowance = 800 * time.Millisecond
+	// ladenLasts is how far from the device's own time notices may be, to count. A wrong clock only makes the device less patient.
+	ladenLasts = time.Minute
+	// A dead node refuses a caller in one round trip, and a full one hangs up after two or more, which is over half
+	// a handshake. On a very quick link, and on one that has not been timed, these tell the two apart instead.
+	soonestTurnedAway, surelyTurnedAway = 75 * time.Millisecond, time.Second
 	// quorumPatience is how long a thorough question waits for nodes that are slow, silent or busy, before f+1 answers will do.
 	quorumPatience = 5 * time.Second
 	// endlessPatience makes a thorough question take nothing less than 2f+1 answers.
@@ -43,6 +55,9 @@ const (
 
 	firstBackoff = 250 * time.Millisecond
 	maxBackoff   = 2 * time.Second
+	// Once f+1 nodes have turned a routine sync away, it makes one call at a time, and rests before each for longer and longer.
+	// A rest is up to twice these, so the device is back within two minutes of the trouble's end.
+	firstAway, longestAway = 4 * time.Second, 40 * time.Second
 	// maxRetryAfter bounds how long nodes can tell a client to stay away.
 	maxRetryAfter = 10 * time.Second
 
@@ -93,15 +108,19 @@ type hedge[T any] struct {
 	connected chan *call
 	replies   chan reply[T]
 
-	spares    int  // how many nodes to connect to, beyond those needed
-	impatient bool // the answer is overdue
-	makesDo   bool // a thorough question has waited long enough for a quorum
-	lies      int  // answers that did not verify
+	spares  int  // how many nodes to connect to, beyond those needed
+	copies  int  // how many more nodes to ask, since the answer is overdue
+	laden   bool // f+1 nodes have signed that they are
+	makesDo bool // a thorough question has waited long enough for a quorum
+	lies    int  // answers that did not verify
+
+	hurried <-chan struct{} // nil once the client has been
 
 	// Each of these is nil unless it is running.
 	slowToConnect, slowToAnswer, slowToAgree, rested <-chan time.Time
 
 	laps, doublings int
+	away            bool // more than f nodes have turned the device away, the last of them in this question
 	backoff         time.Duration
 	putOff          []time.Duration // the waits asked for by the last f+1 nodes that could not answer
 	// mustRest says that f+1 nodes have put the client off, one of them since its last rest.
@@ -127,7 +146,7 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 	defer hangUp()
 	h := &hedge[T]{
 		client: c, question: q, committee: nodes, poll: newPoll[T](nodes, q.proven, q.thorough > 0), queue: c.rank(nodes),
-		connected: make(chan *call), replies: make(chan reply[T]), backoff: firstBackoff,
+		connected: make(chan *call), replies: make(chan reply[T]), backoff: firstBackoff, hurried: c.hurried,
 	}
 	if q.thorough > 0 {
 		h.slowToAgree = time.After(q.thorough)
@@ -137,6 +156,7 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 		stillCurrent := h.step(ctx, troubled, current)
 		if r, ok := h.poll.verdict(h.makesDo || h.poll.exhausted() && q.thorough != endlessPatience); ok && (r.err == nil && q.proven || stillCurrent) {
 			h.drop(func(*call) bool { return true })
+			c.options.Experience.turnedAway.Store(0)
 			if r.err == nil && q.proven {
 				c.keepTo(nodes.Nodes[r.node])
 			}
@@ -149,6 +169,7 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 			c.options.Waiting(trouble)
 		}
 	}
+	h.drop(func(*call) bool { return true })
 	return answer, h.poll.undecided(ctx.Err())
 }
 
@@ -166,11 +187,21 @@ func (h *hedge[T]) step(ctx context.Context, troubled <-chan time.Time, current 
 	case r := <-h.replies:
 		h.hear(r)
 	case <-h.slowToConnect:
-		h.spares, h.slowToConnect = max(h.spares+1, h.committee.F()), time.After(widenAfter)
+		if h.spares++; !h.away && !h.client.mayBeInCrowd() {
+			h.spares = max(h.spares, h.committee.F())
+		}
+		h.slowToConnect = time.After(h.connectPatience())
 	case <-h.slowToAnswer:
-		h.impatient, h.slowToAnswer = true, nil
+		if h.copies, h.slowToAnswer = h.copies+1, nil; !h.laden {
+			h.copies = max(h.copies, h.committee.F())
+		}
 	case <-h.slowToAgree:
 		h.makesDo = true
+	case <-h.hurried:
+		if h.hurried = nil; h.away {
+			h.away, h.mustRest, h.backoff = false, false, firstBackoff
+			h.wake()
+		}
 	case <-h.rested:
 		h.wake()
 	}
@@ -189,13 +220,11 @@ func (h *hedge[T]) sent() (n int) {
 
 // wanted is how many nodes should have the question at once.
 func (h *hedge[T]) wanted() int {
-	switch f := h.committee.F(); {
-	case h.impatient:
-		return h.poll.missing() + f
-	case h.lies > 0 && h.question.proven:
-		return h.poll.missing() + max(f-h.lies, 0)
+	f, more := h.committee.F(), h.copies
+	if h.lies > 0 && h.question.proven {
+		more = max(more, f-h.lies)
 	}
-	return h.poll.missing()
+	return h.poll.missing() + min(more, f)
 }
 
 // launch connects to as many nodes as are due, or starts a rest if there is nobody to call.
@@ -219,8 +248,7 @@ func (h *hedge[T]) connect(ctx context.Context) {
 	c.ctx, c.hangUp = context.WithCancel(ctx)
 	h.queue, h.calls = h.queue[1:], append(h.calls, c)
 	if h.slowToConnect == nil {
-		usual := min(h.client.options.Handshake, slowestHandshake)
-		h.slowToConnect = time.After(max(h.client.patience(), usual+min(2*usual, handshakeSlack)))
+		h.slowToConnect = time.After(h.connectPatience())
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
@@ -233,6 +261,32 @@ func (h *hedge[T]) connect(ctx context.Context) {
 	}()
 }
 
+// connectPatience is how long to wait for a handshake before joining more queues.
+func (h *hedge[T]) connectPatience() time.Duration {
+	c, beyond := h.client, h.spares-max(h.committee.F(), 1)
+	usual, routine := min(c.options.Handshake, slowestHandshake), c.mayBeInCrowd()
+	switch {
+	case h.away:
+		return c.between(longestAway, 2*longestAway)
+	case beyond >= 0 && routine:
+		return c.between(widenAfter, 2*widenAfter) << min(beyond, 2)
+	case beyond >= 0:
+		return widenAfter
+	case routine:
+		return max(c.patience(), usual+c.between(routineSlack*3/4, routineSlack*5/4)<<min(h.spares, 2))
+	}
+	return max(c.patience(), usual+min(2*usual, handshakeSlack))
+}
+
+// showedLaden reports whether a node has greeted the client with fresh notices, in which f+1 say that they are laden.
+func (c *Client) showedLaden(node protocol.Node) bool {
+	if c.options.Greeting == nil || c.options.Greeting(node) == nil {
+		return false
+	}
+	notice, err := c.Roster().VerifyNotices(c.options.Greeting(node))
+	return err == nil && notice.Laden && time.Since(notice.Time.Std()).Abs() < ladenLasts
+}
+
 // send puts the question to a node that has shaken hands.
 func (h *hedge[T]) send(c *call) {
 	if c.ctx.Err() != nil {
@@ -241,7 +295,7 @@ func (h *hedge[T]) send(c *call) {
 		h.hear(reply[T]{node: c.node, err: c.err})
 		return
 	}
-	c.sent = true
+	c.sent, h.laden = true, h.laden || h.client.showedLaden(h.committee.Nodes[c.node])
 	h.client.sent.Add(1)
 	h.slowToAnswer = time.After(h.patience(c.handshake))
 	c.doublings = min(max(h.laps, h.doublings), 4)
@@ -266,14 +320,19 @@ func (h *hedge[T]) patience(handshake time.Duration) time.Duration {
 	}
 	trips := max(handshake/2, min(handshake, h.client.options.Handshake, quickHandshake))
 	link := max(trips, upload) // as if the handshake's time were all latency, or all bandwidth
+	if h.laden {
+		return h.client.patience() + max(h.question.work, ladenAllowance) + link
+	}
 	return h.client.patience() + h.question.work + link
 }
 
 func (h *hedge[T]) hear(r reply[T]) {
 	i := slices.IndexFunc(h.calls, func(c *call) bool { return c.node == r.node })
-	if h.calls[i].hangUp(); h.calls[i].sent && errors.Is(r.err, context.DeadlineExceeded) {
+	timedOut := h.calls[i].sent && errors.Is(r.err, context.DeadlineExceeded) // so the node had let the device in
+	if h.calls[i].hangUp(); timedOut {
 		h.doublings = min(max(h.doublings, h.calls[i].doublings+1), 2)
 	}
+	took := time.Since(h.calls[i].began)
 	h.calls = slices.Delete(h.calls, i, i+1)
 	if h.poll.add(r); r.err == nil {
 		return
@@ -283,11 +342,34 @@ func (h *hedge[T]) hear(r reply[T]) {
 		h.client.options.Lied(h.committee.Nodes[r.node])
 	}
 	if refusal := r.refusal(); refusal == nil {
-		h.client.shun(h.committee.Nodes[r.node])
+		if h.client.shun(h.committee.Nodes[r.node]); h.client.routine.Load() && !timedOut && h.client.wasTurnedAway(r.err, took) {
+			h.beTurnedAway()
+		}
 	} else if !r.counts() {
-		h.putOff = append(h.putOff[max(0, len(h.putOff)-h.committee.F()):], refusal.RetryAfter)
-		h.mustRest = len(h.putOff) > h.committee.F()
+		h.bePutOff(refusal.RetryAfter)
 	}
+}
+
+// wasTurnedAway reports whether a call that took so long to fail had reached a node, and got no answer.
+func (c *Client) wasTurnedAway(err error, took time.Duration) bool {
+	if err == errLie || err == errNoNotices {
+		return false
+	}
+	return took >= surelyTurnedAway || c.options.Handshake > 0 && took >= max(c.options.Handshake/2, soonestTurnedAway)
+}
+
+func (h *hedge[T]) beTurnedAway() {
+	beyond := int(h.client.options.Experience.turnedAway.Add(1)) - h.committee.F() - 1
+	if h.away = beyond >= 0 && h.hurried != nil; h.away {
+		h.spares, h.slowToConnect, h.backoff = 0, time.After(h.connectPatience()), min(firstAway<<min(beyond, 8), longestAway)
+		h.bePutOff(0)
+		h.mustRest = true
+	}
+}
+
+func (h *hedge[T]) bePutOff(wait time.Duration) {
+	h.putOff = append(h.putOff[max(0, len(h.putOff)-h.committee.F()):], wait)
+	h.mustRest = len(h.putOff) > h.committee.F()
 }
 
 // drop hangs up on the calls that match, and shuns those of their nodes that were slow.
@@ -317,8 +399,9 @@ func (h *hedge[T]) rest() {
 
 // wake ends a rest. If no call outlasted it, the client starts again with as few nodes as it can.
 func (h *hedge[T]) wake() {
+	h.mustRest = h.mustRest && !h.away // Two long rests in a row would be over two minutes.
 	if h.rested = nil; len(h.calls) == 0 {
-		h.spares, h.impatient, h.slowToConnect, h.slowToAnswer = 0, false, nil, nil
+		h.spares, h.copies, h.slowToConnect, h.slowToAnswer = 0, 0, nil, nil
 	}
 	if len(h.queue) == 0 {
 		h.laps++
@@ -341,13 +424,13 @@ const (
 // trouble is empty while an answer may be on its way in the ordinary course.
 func (h *hedge[T]) trouble() Trouble {
 	switch down, busy, other := h.poll.failures(nil); {
-	case down == len(h.committee.Nodes) && h.sent() == 0:
+	case down == len(h.committee.Nodes) && h.sent() == 0 && !h.away:
 		return Unreachable
 	case busy > h.committee.F():
 		return Busy
-	case other > 0 || h.impatient && h.sent() > 1:
+	case other > 0 || h.copies > 0 && h.sent() > 1:
 		return NotAnswering
-	case h.impatient || h.sent() == 0:
+	case h.copies > 0 || h.sent() == 0:
 		return Connecting
 	}
 	return ""

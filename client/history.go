@@ -56,8 +56,8 @@ func (c *Client) ReadNews(ctx context.Context, d *device.Device) error {
 		return protocol.RolledBack.Err()
 	}
 	x := c.exchange(ctx, d)
-	x.plan = Plan{Why: ForNews, Lines: protocol.MaxPage, Till: true, ReceiptsOnly: true}
+	x.plan = Plan{Why: ForNews, Lines: protocol.MaxPage, Till: true, Card: true, ReceiptsOnly: true}
 	x.begin(status, true)
 	_, err = x.update(nil, nil, true)
-	return err
+	return x.withCard(err)
 }

@@ -36,6 +36,10 @@ func newBackedUp(t *testing.T) *backedUp {
 	return &backedUp{t: t, live: ledgertest.New(t), backup: ledgertest.New(t)}
 }
 
+func (w *backedUp) config() device.Config {
+	return device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, Recent: 100}
+}
+
 func (w *backedUp) open(limit protocol.Amount) keptDevice {
 	key := ledgertest.NewKey()
 	account, id := w.live.Open(limit, key)
@@ -43,8 +47,7 @@ func (w *backedUp) open(limit protocol.Amount) keptDevice {
 		w.backup.Open(limit, key)
 	}
 	d := keptDevice{world: w, memory: new(device.Memory)}
-	config := device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, Recent: 100}
-	d.Device = fixture.Must(device.Create(d.memory, config, device.Identity{Key: key, Account: account, Device: id}))
+	d.Device = fixture.Must(device.Create(d.memory, w.config(), device.Identity{Key: key, Account: account, Device: id}))
 	require.NoError(w.t, d.SetWant(protocol.MaxAmount))
 	require.NoError(w.t, d.refresh())
 	return d
@@ -82,6 +85,27 @@ func (d keptDevice) sellsTo(payer keptDevice, amount protocol.Amount) device.Rec
 	return fixture.Must(d.Receive(fixture.Must(payer.Pay(device.Bill{To: d.number(), Amount: amount})).Receipt))
 }
 
+// A mirror is a second behind, and that second may hold days of a device's payments.
+func TestADeviceHandsOverAgainAllThatItsLastMinuteConfirmedHoweverMuch(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer := w.open(0), w.open(1000_00)
+	w.taken.Store(true)
+	for _, spends := range []int{700, 1, 200} {
+		for range spends {
+			fixture.Must(payer.Spend(device.Bill{To: shop.number(), Amount: 1}))
+		}
+		w.live.Pass(25 * time.Second)
+		require.NoError(t, payer.refresh())
+		fixture.Must(New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), payer.Device))
+		payer.memory = payer.memory.Clone()
+		payer.Device = fixture.Must(device.Open(payer.memory, w.config()))
+	}
+
+	w.acceptLoss()
+	require.NoError(t, payer.refresh())
+	require.EqualValues(t, 901, shop.balance())
+}
+
 func TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed(t *testing.T) {
 	w := newBackedUp(t)
 	shop, payer := w.open(0), w.open(1000_00)
@@ -91,6 +115,8 @@ func TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed(t *testing.T) {
 	}
 	require.NoError(t, payer.refresh())
 	fixture.Must(New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), payer.Device))
+	w.live.Pass(time.Minute)
+	require.NoError(t, payer.refresh())
 
 	w.acceptLoss()
 	for range 3 {

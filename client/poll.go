@@ -160,7 +160,7 @@ func (p *poll[T]) undecided(cause error) error {
 	case busy > p.committee.F():
 		why = "the committee is too busy"
 	}
-	err := undecidedError{refusal: protocol.Errorf(protocol.Unavailable, "%s; nothing is lost, so try again later", why), cause: cause}
+	err := undecidedError{refusal: protocol.Errorf(protocol.Unavailable, "%s; nothing is lost, so try again later", why), cause: cause, down: down}
 	if r := p.commonest(protocol.NotCleared); r != nil {
 		err.uncleared = protocol.Errorf(protocol.NotCleared, "%s reports: %.4000s", p.committee.Nodes[r.node].Name, r.err)
 	}
@@ -183,6 +183,7 @@ func (p *poll[T]) commonest(code protocol.Code) (best *reply[T]) {
 // An undecidedError has its refusal's message, and wraps both that and its context's error.
 type undecidedError struct {
 	refusal, cause error
+	down           int // nodes that were tried, and not reached
 	// uncleared is one node's reason why a change of committee is not cleared. It may be false, so only the steward who asked sees it.
 	uncleared error
 }

@@ -35,6 +35,7 @@ type Request struct {
 	key    ed25519.PrivateKey
 	held   *protocol.Certificate // that of its grant, for an Offer
 	began  time.Time             // when it began to wait for its refill, for a Turn
+	vendor bool                  // and whether it has very many receipts
 	least  uint64                // no answer to a Query may be below this height
 }
 

@@ -49,6 +49,9 @@ type Wait struct {
 	Until   Until
 	For     time.Duration   // how long the caller can wait; the node replies by then, or after LongestCall
 	Balance protocol.Amount // the account's at the last refill, if the query names a Device
+	// Came and Awaited count the caller's receipts that have settled in this rush, and those that have not, if it has just
+	// read and has many. From many such counts the node judges when the rush will end.
+	Came, Awaited uint32
 }
 
 // Until is what a device waits for. After that, it always waits for its turn too.
@@ -58,6 +61,7 @@ const (
 	UntilTurn Until = iota // the node has no refills waiting, and has room for a read
 	UntilCalm              // the rush is over, or something has happened that cannot wait so long
 	UntilNews              // the statement has a line above the query's Since
+	UntilIdle              // the rush is over, and nobody is in line for anything else
 )
 
 // MaxWatched is how many receipts a Wait may name.

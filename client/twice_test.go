@@ -76,6 +76,7 @@ func TestADeviceWhoseHistoryIsLostPaysNothingThatItMayHavePaid(t *testing.T) {
 		fixture.Must(shop.Spend(device.Bill{To: customer.account(), Amount: 1}))
 	}
 	shop.visit()
+	n.Pass(time.Minute)
 	shop.visit()
 	require.Len(t, fixture.Must(shop.Payments()), 100, "the log is trimmed once the history has it")
 

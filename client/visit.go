@@ -19,6 +19,8 @@ const (
 	refillEvery = 15 * time.Minute
 	// smallRead is how many receipts a read may ask about without waiting for its turn. Waiting would cost a node as much.
 	smallRead = 100
+	// vendorRead is how many make a device a vendor's.
+	vendorRead = 1000
 	// longestInLine is how long a sync waits for its turn to read. It then ends, and leaves the rest of the wait to an Appointment.
 	longestInLine = 15 * time.Second
 	// In a rush a device gives up on a read after rushPatience, and receiptPatience more for each receipt in it, which allows for
@@ -63,7 +65,8 @@ func (x *exchange) lookAgain() (enough bool, err error) {
 		return false, err
 	}
 	x.refill, x.Synced, x.rush = last.refill, Synced{Status: status}, true
-	if x.begin(status, true); !last.woken {
+	x.fatesFirst = last.payers.areMany() && x.plan.Lines > 0 && x.device.Roster().Committee().Rules >= 2 // older nodes have no line
+	if x.begin(status, true); !last.woken || x.fatesFirst {
 		x.Lines = 0
 	}
 	err = x.read()
@@ -97,7 +100,7 @@ func (x *exchange) follow() error {
 			return nil
 		}
 		if crowded && x.Waiting > smallRead {
-			_, err := x.ask(Request{Kind: Turn, Query: protocol.Query{Account: x.Synced.Account}, began: x.refill.began})
+			_, err := x.ask(Request{Kind: Turn, Query: protocol.Query{Account: x.Synced.Account}, began: x.refill.began, vendor: x.Waiting > vendorRead})
 			if x.inLine = errors.Is(err, ErrGaveUp); x.inLine {
 				return x.read()
 			}
@@ -138,6 +141,11 @@ func (x *exchange) conclude(refill bool) error {
 	lacksNews := !x.rush && x.Lines == 0 && x.plan.Lines > 0
 	if err := x.finish(); err != nil {
 		return err
+	} else if x.fatesFirst && !x.rush && !refill {
+		if x.HandedIn > 0 { // so that the visit for the news refills too
+			x.refill.lasts = time.Time{}
+		}
+		return nil
 	} else if lacksNews {
 		x.Lines = min(x.plan.Lines, protocol.MaxPage)
 	}

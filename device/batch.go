@@ -33,23 +33,13 @@ func (b *BadRow) Unwrap() error { return b.Cause }
 // PayBatch saves plain payments once under a name. They are one record with that name, so whatever
 // happens, all are saved or none is. It signs no receipts, since each would repeat all the payments before it.
 func (d *Device) PayBatch(name string, bills []Bill) (Batch, error) {
-	if name == "" || len(bills) == 0 {
-		return Batch{}, protocol.Errorf(protocol.Malformed, "a batch needs a name, and at least one payment")
-	} else if len(bills) > MaxBatch {
-		return Batch{}, protocol.Errorf(protocol.TooLarge, "a batch has at most %d payments; split it", MaxBatch)
+	if name == "" {
+		return Batch{}, protocol.Errorf(protocol.Malformed, "a batch needs a name")
 	}
-	return get(d, func() (b Batch, err error) {
-		var digest protocol.Hash
-		for i, bill := range bills {
-			e := bill.entry(0)
-			if err := d.checkEntry(&e, bill.Ref); err != nil {
-				return b, &BadRow{i, err}
-			} else if bill.Single || bill.Refund != (protocol.SpendID{}) {
-				return b, &BadRow{i, protocol.Errorf(protocol.Malformed, "a request or a refund must be paid by itself")}
-			} else if b.Total += e.Amount; b.Total > protocol.MaxAmount {
-				return b, protocol.Errorf(protocol.BadAmount, "a batch can add up to at most %s", protocol.MaxAmount)
-			}
-			digest, b.Payments = protocol.Chain(digest, &e), append(b.Payments, Payment{Entry: e})
+	return get(d, func() (Batch, error) {
+		b, digest, err := d.draftBatch(bills)
+		if err != nil {
+			return b, err
 		}
 		a, err := d.named(Name{Text: name})
 		switch {
@@ -74,6 +64,35 @@ func (d *Device) PayBatch(name string, bills []Bill) (Batch, error) {
 		b.Remaining = d.remaining()
 		return b, nil
 	})
+}
+
+// CheckBatch refuses all that PayBatch would refuse in the bills themselves. It pays nothing.
+func (d *Device) CheckBatch(bills []Bill) (Batch, error) {
+	return get(d, func() (Batch, error) {
+		b, _, err := d.draftBatch(bills)
+		b.Remaining = d.remaining()
+		return b, err
+	})
+}
+
+func (d *Device) draftBatch(bills []Bill) (b Batch, digest protocol.Hash, _ error) {
+	if len(bills) == 0 {
+		return b, digest, protocol.Errorf(protocol.Malformed, "a batch needs at least one payment")
+	} else if len(bills) > MaxBatch {
+		return b, digest, protocol.Errorf(protocol.TooLarge, "a batch has at most %d payments; split it", MaxBatch)
+	}
+	for i, bill := range bills {
+		e := bill.entry(0)
+		if err := d.checkEntry(&e, bill.Ref); err != nil {
+			return b, digest, &BadRow{i, err}
+		} else if bill.Single || bill.Refund != (protocol.SpendID{}) {
+			return b, digest, &BadRow{i, protocol.Errorf(protocol.Malformed, "a request or a refund must be paid by itself")}
+		} else if b.Total += e.Amount; b.Total > protocol.MaxAmount {
+			return b, digest, protocol.Errorf(protocol.BadAmount, "a batch can add up to at most %s", protocol.MaxAmount)
+		}
+		digest, b.Payments = protocol.Chain(digest, &e), append(b.Payments, Payment{Entry: e})
+	}
+	return b, digest, nil
 }
 
 // writeAll adds a batch to the log, if the grant covers it.

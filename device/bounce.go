@@ -92,7 +92,7 @@ func (s *state) whyRefused(seq uint64) protocol.Code {
 }
 
 // refuseSpend records that one of the device's own spends will not reach its payee. how is Refused, displaced or presumed.
-func (s *state) refuseSpend(seq uint64, e protocol.Entry, how Progress) {
+func (s *state) refuseSpend(seq uint64, e *protocol.Entry, how Progress) {
 	if s.progress(seq) != Refused {
 		s.noteStray(stray{seq, how})
 		s.notify(Notice{PaymentRefused, s.whyRefused(seq), e.Amount, e.To, protocol.SpendID{Device: s.Device, Seq: seq}})
@@ -154,7 +154,7 @@ func (d *Device) Unsure() ([]Payment, error) {
 		}
 		for seq, e := range d.log.all() {
 			if progress, strayed := d.stray(seq); strayed && (progress == Saved || progress == presumed) {
-				list = append(list, Payment{Seq: seq, Entry: e})
+				list = append(list, Payment{Seq: seq, Entry: *e})
 			}
 		}
 		return list, nil

@@ -58,6 +58,7 @@ func TestASpendThatMayHaveBouncedIsNotCalledConfirmed(t *testing.T) {
 		spend(shop.Account)
 	}
 	payer.sync()
+	payer.syncLater()
 	require.NoError(t, payer.compact())
 	require.Empty(t, payer.strays, "it forgets them with their entries")
 }
@@ -111,7 +112,7 @@ func TestANamedPaymentThatBouncedIsNeverAnsweredAsPaid(t *testing.T) {
 	fixture.Must(payer.Pay(named))
 	fixture.Must(payer.PayBatch("wages", batch))
 	payer.sync()
-	payer.sync()
+	payer.syncLater()
 	for range 2 {
 		require.NoError(t, payer.compact())
 		payer.restart()

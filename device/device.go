@@ -33,6 +33,7 @@ type Config struct {
 	Awake func() time.Duration
 	// Recent is how many entries to keep after they are confirmed: for Payments, to find out whether they
 	// bounced, and to hand over again after a rollback. 0 means DefaultRecent, and less means none.
+	// A device that keeps any also keeps all those that were confirmed in the minute before its last answer.
 	Recent int
 	// Window is how many payments to keep in the table, besides the last grant lifetime's if those are more. 0 means DefaultWindow, and less means none.
 	Window int
@@ -44,6 +45,8 @@ type Config struct {
 	// DropLines has a device fetch its statement as usual, but keep none of the lines, which saves about 150 bytes for each. It is off
 	// for the same reasons as Light. Set it only in a simulation of very many devices (journal/table-of-sales.md).
 	DropLines bool
+	// Upgrading, if set, is told from time to time how far the move from an earlier format has got, from 0 to 1. It must not call the device.
+	Upgrading func(done float64)
 	// Recall makes a receipt that KeepUnseen stood in for.
 	Recall func(protocol.SpendID) (*protocol.Receipt, error)
 }
@@ -69,7 +72,7 @@ type Device struct {
 	mu         sync.Mutex
 	unreadable error // why the storage's records could not be loaded
 	damage     int   // see ListUnreadable
-	nested     bool  // it works within Together, so the table is not saved yet
+	nested     bool  // it works within Together, which saves all at the end
 	state
 }
 
@@ -117,6 +120,9 @@ func newDevice(storage Home, config Config) *Device {
 	}
 	if config.Now == nil {
 		config.Now = time.Now
+	}
+	if config.Upgrading == nil {
+		config.Upgrading = func(float64) {}
 	}
 	return &Device{config: config, storage: storage, state: state{roster: config.Roster}}
 }

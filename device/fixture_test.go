@@ -85,6 +85,12 @@ func (p *phone) ask() *protocol.Confirmation {
 
 func (p *phone) sync() Status { return fixture.Must(p.Adopt(p.ask())) }
 
+// syncLater lets the log drop what was confirmed before.
+func (p *phone) syncLater() {
+	p.committee.Pass(ripeAfter)
+	p.sync()
+}
+
 func (p *phone) pay(to *phone, amount protocol.Amount) Paid {
 	return fixture.Must(p.Pay(Bill{To: to.Account, Amount: amount}))
 }

@@ -29,10 +29,25 @@ const minute = 60_000
 // Invoice asks for one payment of amount, or of whatever the payer likes if it
 // is 0. Its reference names this device as the till: the account's other
 // devices, which cannot know what this one has seen, will not call the receipt good.
-func (d *Device) Invoice(amount protocol.Amount) (string, error) {
+func (d *Device) Invoice(amount protocol.Amount) (string, error) { return d.InvoiceFor(amount, "") }
+
+// InvoiceFor is Invoice, and keeps a note of what the payment is for.
+func (d *Device) InvoiceFor(amount protocol.Amount, note string) (string, error) {
 	return get(d, func() (string, error) {
 		d.openStall()
-		return d.singleInvoice(d.newRef(), amount, 0, d.ledgerTime())
+		for { // One till in fifteen draws a number twice in 12,000 requests with no sync.
+			ref, taken := d.newRef(), false
+			uri, err := d.singleInvoice(ref, amount, 0, d.ledgerTime())
+			if err != nil {
+				return "", err
+			}
+			err = d.edit(func(t *sales.Table) { taken = t.Request(ref, amount, note) })
+			if err != nil && note != "" { // Without one, the request itself says all that matters, so a full disk need not stop a sale.
+				return "", err
+			} else if !taken {
+				return uri, nil
+			}
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -59,6 +60,28 @@ func TestATillKeepsALaterReceiptAndCallsItGoodOnlyIfItUnderstandsEnough(t *testi
 			require.True(t, kept.Is(new(e.Line(payer.Account, kept.SpendID))))
 			require.True(t, fixture.Must(shop.Status()).Outdated)
 		})
+	}
+}
+
+func TestAnUpdatedTillChecksAReceiptThatItCouldOnlyKeep(t *testing.T) {
+	for _, c := range []struct {
+		also sales.Findings
+		why  protocol.Code
+	}{{0, protocol.OK}, {sales.OldPayment, sales.WrongTill}} {
+		_, payer, shop := newPair(t)
+		payer.sync()
+		text := fixture.Must(payer.Pay(fixture.Must(ParseInvoice(shop.Ledger, fixture.Must(shop.Invoice(1000)))))).Receipt
+		require.NoError(t, shop.Table(func(t *sales.Table) error { // as the older build did
+			_, err := t.Take(sales.Checked{Receipt: fixture.Must(ParseReceipt(text)), Found: sales.LaterVersion | c.also}, nil)
+			return err
+		}))
+
+		_, err := shop.Receive(text)
+		fixture.WantCode(t, err, AlreadyReceived)
+		require.NotContains(t, err.Error(), "update")
+		kept := fixture.Must(shop.Receipts())
+		require.Len(t, kept, 1)
+		require.Equal(t, c.why, kept[0].Why)
 	}
 }
 

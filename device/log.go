@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
-	"slices"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -81,21 +80,11 @@ func (l *log) restore(data, heads []byte) (err error) {
 }
 
 // all yields each entry with its sequence number.
-func (l *log) all() iter.Seq2[uint64, protocol.Entry] {
-	return func(yield func(uint64, protocol.Entry) bool) {
-		e := protocol.Entry{Time: l.base.Time}
-		for seq, rest := l.base.Seq+1, l.data; len(rest) > 0; seq++ {
-			rest = readEntry(rest, &e)
-			if !yield(seq, e) {
-				return
-			}
-		}
-	}
-}
+func (l *log) all() iter.Seq2[uint64, *protocol.Entry] { return l.search(0, nil) }
 
 // readEntry decodes what add encoded, which was checked on its way in.
 func readEntry(b []byte, e *protocol.Entry) []byte {
-	rest, err := protocol.ReadEntry(b, e)
+	rest, err := protocol.PeekEntry(b, e)
 	if err != nil {
 		panic("device: an unchecked entry is in the log: " + err.Error())
 	}
@@ -108,10 +97,8 @@ func (l *log) from(seq uint64) log {
 	if seq == l.end.Seq {
 		return log{base: l.end, end: l.end}
 	}
-	rest := log{base: l.base, end: l.end, data: l.data}
-	if passed := int(seq/markEvery) - int(l.base.Seq/markEvery); passed > 0 {
-		rest.base, rest.data = l.marks[passed-1].position, l.data[l.marks[passed-1].offset:]
-	}
+	start := l.mark(l.marksThrough(seq))
+	rest := log{base: start.position, end: l.end, data: l.data[start.offset:]}
 	for e := (protocol.Entry{Time: rest.base.Time}); rest.base.Seq < seq; {
 		rest.data = readEntry(rest.data, &e)
 		rest.base = rest.base.after(&e)
@@ -149,18 +136,45 @@ func (l *log) segment(device protocol.DeviceID, after, last uint64) protocol.Seg
 }
 
 // search yields the entries after a number. It passes over those between two marks if their bytes lack a text.
-func (l *log) search(after uint64, text []byte) iter.Seq2[uint64, protocol.Entry] {
-	return func(yield func(uint64, protocol.Entry) bool) {
-		start := mark{position: l.base}
-		for _, end := range append(slices.Clip(l.marks), mark{l.end, len(l.data)}) {
-			if run := (log{base: start.position, data: l.data[start.offset:end.offset]}); end.Seq > after && bytes.Contains(run.data, text) {
-				for seq, e := range run.all() {
-					if seq > after && !yield(seq, e) {
-						return
-					}
+// Each lasts only until the next, though its texts stay good, since the log's bytes are never written over.
+func (l *log) search(after uint64, text []byte) iter.Seq2[uint64, *protocol.Entry] {
+	return func(yield func(uint64, *protocol.Entry) bool) {
+		e := new(protocol.Entry)
+		for i := l.marksThrough(min(after, l.end.Seq)); i <= len(l.marks); i++ {
+			start := l.mark(i)
+			run := l.data[start.offset:l.mark(i+1).offset]
+			if e.Time = start.Time; !bytes.Contains(run, text) {
+				continue
+			}
+			for seq := start.Seq + 1; len(run) > 0; seq++ {
+				if run = readEntry(run, e); seq > after && !yield(seq, e) {
+					return
 				}
 			}
-			start = end
 		}
 	}
+}
+
+// entry returns nil if the log does not have that number.
+func (l *log) entry(seq uint64) *protocol.Entry {
+	if seq > l.base.Seq {
+		for _, e := range l.search(seq-1, nil) {
+			return e
+		}
+	}
+	return nil
+}
+
+func (l *log) marksThrough(seq uint64) int {
+	return max(0, int(seq/markEvery)-int(l.base.Seq/markEvery))
+}
+
+// mark counts the base as mark 0, and the end as the last.
+func (l *log) mark(i int) mark {
+	if i == 0 {
+		return mark{position: l.base}
+	} else if i > len(l.marks) {
+		return mark{l.end, len(l.data)}
+	}
+	return l.marks[i-1]
 }

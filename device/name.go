@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"ferrowmere.coop/tallyline/device/sales"
@@ -22,7 +23,15 @@ type Name struct {
 	Brief bool
 }
 
-func (n Name) hash() protocol.Hash { return protocol.HashOf([]byte(n.Text)) }
+// hash ignores the case of a lasting name, since a person may type that again.
+func (n Name) hash() protocol.Hash {
+	if !n.Brief {
+		n.Text = uncased(n.Text)
+	}
+	return protocol.HashOf([]byte(n.Text))
+}
+
+func uncased(name string) string { return strings.ToLower(name) }
 
 // fingerprint stays in the record for good, so that the name pays only once even if the table is lost.
 func (n Name) fingerprint() int64 {
@@ -78,9 +87,8 @@ func (d *Device) Release(name Name) error {
 		if a, err := d.named(name); a == nil {
 			return err
 		}
-		return d.edit(func(t *sales.Table) error {
+		return d.edit(func(t *sales.Table) {
 			t.KeepMemo(hash[:], []byte{0}) // which says that it is free
-			return nil
 		})
 	})
 }
@@ -103,7 +111,7 @@ func (d *Device) named(name Name) (a *answer, err error) {
 	if name.Brief {
 		err = d.consult(look)
 	} else {
-		err = d.edit(func(t *sales.Table) error { look(t); return nil })
+		err = d.edit(look)
 	}
 	if err == nil && memo == nil && slices.Contains(d.usedNames, name.fingerprint()) {
 		err = protocol.Errorf(NameUsed, "nothing was paid now: this device has paid under that name, and has since lost the details; look in the statement")
@@ -121,13 +129,13 @@ func (d *Device) repeat(a *answer) (Paid, error) {
 		return Paid{}, protocol.Errorf(RestoredCopy, "this was saved as entry %d, but the device is a copy, and cannot tell whether it will arrive; "+
 			"do not pay again until a sync has shown that in its list of payments", a.Seq)
 	}
-	return Paid{a.Seq, a.To, a.Amount, d.remaining(), cmp.Or(a.receipt, again), a.Owed, time.Unix(a.Time, 0).UTC()}, nil
+	return Paid{a.Seq, a.To, a.Amount, d.remaining(), cmp.Or(a.receipt, again), a.Owed, time.Unix(a.Time, 0).UTC(), false}, nil
 }
 
 func (d *Device) name(bill Bill, paid Paid, date int64) {
 	if bill.Name.Text == "" {
 		return
-	} else if len(paid.Receipt) > longestKept {
+	} else if len(paid.Receipt) > longestKept || paid.Short {
 		paid.Receipt = ""
 	}
 	d.keepAnswer(bill.Name, &answer{answerHeader{Seq: paid.Seq, To: paid.To, Amount: paid.Amount, Owed: paid.Owed, Time: date}, paid.Receipt, bill.digest()})

@@ -25,6 +25,8 @@ const (
 	PaymentRefused NoticeKind = "not_paid"  // one of the device's own payments will not reach its payee
 	ReceiptRefused NoticeKind = "refused"   // a receipt that it kept will not be paid
 	DeviceStopped  NoticeKind = "stopped"   // it pays no more
+	// OrderUndone says that an accepted loss has undone an order that shut somebody out of the account. Why is its kind.
+	OrderUndone NoticeKind = "undone"
 	// ListUnreadable says that the table of sales is damaged or has lost rows, so that receipts, bills and
 	// notes may be missing. It is not saved: each program that meets this says so once.
 	ListUnreadable NoticeKind = "unreadable"
@@ -73,19 +75,18 @@ func (d *Device) Seen(notices []Notice) error {
 		if !slices.ContainsFunc(notices, func(n Notice) bool { return n.Kind == ReceiptRefused }) {
 			return nil
 		}
-		return d.edit(func(t *sales.Table) error {
+		return d.edit(func(t *sales.Table) {
 			for _, n := range notices {
 				if n.Kind == ReceiptRefused {
 					t.Notice(n.Spend, n.Other)
 				}
 			}
-			return nil
 		})
 	})
 }
 
 func (n Notice) sameNews(m Notice) bool {
-	return n.Kind == m.Kind && n.Spend == m.Spend && n.Other == m.Other
+	return n.Kind == m.Kind && n.Spend == m.Spend && n.Other == m.Other && (n.Kind != OrderUndone || n.Why == m.Why)
 }
 
 // notify puts a notice in the place of any with the same news, or drops that one if it has no amount. What is given back adds up.

@@ -28,6 +28,8 @@ type Bill struct {
 	Wanted context.Context `json:"-"`
 	// Name, if set, has the payment made only once.
 	Name Name
+	// Room, if set, is how many bytes of a receipt can be shown. Stretches that cannot fit in it are not made until Receipt is called.
+	Room int
 
 	granted *protocol.Time // see PayUnseen
 }
@@ -42,6 +44,7 @@ type Paid struct {
 	Receipt  string          `json:"receipt"`
 	Owed     protocol.Amount `json:"owed,omitzero"`     // what is left of a bill that is paid in parts
 	Repeated time.Time       `json:"repeated,omitzero"` // when it was made, if that was by an earlier call with its Name
+	Short    bool            `json:"-"`                 // the Receipt lacks its stretches, for want of Room
 }
 
 // Pay saves a spend, and returns its receipt. It refuses with
@@ -60,12 +63,15 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 			return paid, protocol.Errorf(NameUsed, "nothing was paid: another payment, entry %d, has that name; choose a new one", earlier.Seq)
 		} else if earlier != nil {
 			return d.repeat(earlier)
+		} else if d.nested && bill.Name.Text == "" {
+			return paid, protocol.Errorf(protocol.Malformed, "a payment needs a name, since Together may run it twice")
 		}
 		e := bill.entry(d.Clock.entryTime())
 		owed, err := d.approve(bill, e)
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
 			e.GrantedAt = d.grantedAt(&e)
-			paid.Receipt, err = d.receipt(d.log.end.Seq, e, bill.Committees)
+			paid.Short = bill.Room > 0 && len(d.log.from(d.Grant.Tip).data) > max(bill.Room, protocol.MaxStretchBytes)
+			paid.Receipt, err = d.receipt(d.log.end.Seq, e, bill.Committees, paid.Short)
 		} else if err == nil && bill.granted != nil {
 			e = d.unseenEntry(bill, e)
 		}
@@ -78,7 +84,7 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 		if d.write(e); bill.Single {
 			d.notePaid(bill)
 		}
-		paid = Paid{Seq: d.log.end.Seq, To: e.To, Amount: e.Amount, Remaining: d.remaining(), Receipt: paid.Receipt, Owed: owed}
+		paid.Seq, paid.To, paid.Amount, paid.Remaining, paid.Owed = d.log.end.Seq, e.To, e.Amount, d.remaining(), owed
 		d.name(bill, paid, e.Time)
 		return paid, nil
 	})
@@ -182,7 +188,7 @@ func (p Payment) Problem() error {
 func (d *Device) Payments() ([]Payment, error) {
 	return get(d, func() (list []Payment, _ error) {
 		for seq, e := range d.log.all() {
-			list = append(list, d.payment(seq, e))
+			list = append(list, d.payment(seq, *e))
 		}
 		return list, nil
 	})

@@ -102,16 +102,14 @@ func (d *Device) receiptOf(seq uint64) (string, error) {
 		// Its payee would take a receipt on the present grant for a cheat's.
 		return "", protocol.Errorf(NoReceipt, "the committee no longer holds the grant of entry %d; do not pay again, as a sync pays it once the account has the credit", seq)
 	}
-	for n, e := range d.log.search(seq-1, nil) {
-		if n == seq {
-			return d.receipt(seq-1, e, 0)
-		}
+	if e := d.log.entry(seq); e != nil {
+		return d.receipt(seq-1, *e, 0, false)
 	}
 	return "", protocol.Errorf(NoReceipt, "this device has made no payment numbered %d", seq)
 }
 
 // receipt signs for the spend e that follows entry previous.
-func (d *Device) receipt(previous uint64, e protocol.Entry, committees uint32) (string, error) {
+func (d *Device) receipt(previous uint64, e protocol.Entry, committees uint32, short bool) (string, error) {
 	proof, err := protocol.DecodeConfirmation(d.proof)
 	if err != nil {
 		return "", ErrCorrupt
@@ -127,6 +125,8 @@ func (d *Device) receipt(previous uint64, e protocol.Entry, committees uint32) (
 	if payment.Cut() {
 		payment.Meter = proof.Result.Standing.Meter
 		payment.Sign(d.Ledger, key[:])
+	}
+	if payment.Cut() && !short {
 		if r.Stretches, err = d.stretches(roster, payment); err != nil {
 			return "", err
 		}

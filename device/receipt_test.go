@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -194,4 +197,24 @@ func FuzzParseInvoice(f *testing.F) {
 			t.Fatalf("read %+v, %v", bill, err)
 		}
 	})
+}
+
+func TestAReceiptWithNoRoomForItsStretchesIsPendingUntilItIsShownWhole(t *testing.T) {
+	c := ledgertest.New(t)
+	shop, payer := newAccount(t, c, 0, 1)[0], newAccount(t, c, 10_000, 1)[0]
+	shop.sync()
+	payer.sync()
+	for range 3000 {
+		fixture.Must(payer.Spend(Bill{To: shop.Account, Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)}))
+	}
+	bill := Bill{To: shop.Account, Amount: 7, Room: 1000, Name: Name{Text: "hay"}}
+	paid := fixture.Must(payer.Pay(bill))
+	whole := fixture.Must(payer.Receipt(paid.Seq))
+	require.True(t, paid.Short)
+	require.Equal(t, len(WithoutStretches(whole)), len(paid.Receipt)) // each is sealed afresh
+	require.Equal(t, len(whole), len(fixture.Must(payer.Pay(bill)).Receipt))
+
+	shop.expectPending(paid.Receipt, NeedsPayer)
+	shop.expectReceive(whole, AlreadyReceived)
+	require.Equal(t, Saved, fixture.Must(shop.Receipts())[0].Progress)
 }

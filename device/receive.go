@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,13 +26,15 @@ func (d *Device) Take(receipt *protocol.Receipt, at *sales.Counter) (sales.Taken
 		checked, err := d.check(receipt)
 		if err != nil {
 			return taken, err
+		} else if d.old != nil { // its seller may have just made room
+			d.old.failure = nil
 		}
-		err = d.edit(func(t *sales.Table) (err error) {
+		var refusal error
+		err = d.edit(func(t *sales.Table) {
 			checked.Found.Add(sales.OtherTill, !d.takes(t, receipt))
-			taken, err = t.Take(checked, at)
-			return err
+			taken, refusal = t.Take(checked, at)
 		})
-		if err == nil && taken.Bill != nil {
+		if err = cmp.Or(err, refusal); err == nil && taken.Bill != nil {
 			d.askForRest(taken.Bill)
 		}
 		return taken, err
@@ -88,10 +91,7 @@ func (d *Device) takes(t *sales.Table, receipt *protocol.Receipt) bool {
 // Collect adds up one of the account's own bills, as sales.Table.Collect does, and makes the request for the rest.
 func (d *Device) Collect(ref string, asked protocol.Amount) (sales.Collected, error) {
 	return get(d, func() (c sales.Collected, _ error) {
-		err := d.edit(func(t *sales.Table) error {
-			c = t.Collect(ref, asked)
-			return nil
-		})
+		err := d.edit(func(t *sales.Table) { c = t.Collect(ref, asked) })
 		d.askForRest(&c)
 		return c, err
 	})

@@ -36,11 +36,13 @@ const (
 	partLatestPaid              // the state's latestPaid
 	partNamed                   // an answerHeader, then blobs: the receipt, the bill's digest
 	partNamesMoved              // nothing
-	partTableVersion            // the numbers of a sales.Reach
+	partTableVersion            // a sales.Reach
 	partNameUsed                // a name's fingerprint
 	partStamps                  // the stamps
 	partInherited               // the state's inherited
 	partLog                     // blobs: all of the log's entries, and its heads
+	partOrder                   // blobs: a standing order's ID, and the order unless it is cancelled
+	partRipening                // the ripening
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -116,11 +118,14 @@ func (d *Device) save() error {
 	if len(d.unsaved) == 0 {
 		return nil
 	}
-	d.noteClock()
-	// Rewriting only when most of the storage is dead keeps the cost linear.
+	if d.noteClock(); d.nested {
+		return nil
+	}
+	// Rewriting only when most of the storage is dead, or a long log has grown by a share, keeps the cost linear.
 	const coreSize, handoverSize, noticeSize = 600, 2000, 50
-	live := coreSize + len(d.proof) + len(d.log.data) + len(d.log.marks)*len(protocol.Hash{}) + d.answersSize() + d.stall.size() + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
-	if d.stored += len(d.unsaved); d.old == nil && d.stored > 2*live {
+	live := coreSize + len(d.proof) + len(d.log.data) + len(d.log.marks)*len(protocol.Hash{}) + d.answersSize() + d.ordersSize() + d.stall.size() + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
+	slowToOpen := d.log.end.Seq-d.rewritten > 512+(d.log.end.Seq-d.log.base.Seq)/16
+	if d.stored += len(d.unsaved); d.old == nil && (d.stored > 2*live || slowToOpen) {
 		return d.compact()
 	}
 	err := d.storage.Append(d.unsaved)
@@ -134,7 +139,7 @@ func (d *Device) save() error {
 // compact replaces the storage's records with one that holds the whole state.
 func (d *Device) compact() error {
 	record := d.whole()
-	d.stored = len(record)
+	d.stored, d.rewritten = len(record), d.log.end.Seq
 	return d.storage.Replace(record)
 }
 
@@ -142,7 +147,7 @@ func (d *Device) compact() error {
 // That must see to it that the device can then use the old storage no more.
 func (d *Device) Leave(to Storage, move func(record []byte) error) error {
 	return d.do(func() error {
-		if err := d.edit(func(*sales.Table) error { return nil }); err != nil { // which upgrades it
+		if err := d.edit(func(*sales.Table) {}); err != nil { // which upgrades it
 			return err
 		}
 		moved := d.state
@@ -164,7 +169,7 @@ func (s *state) whole() []byte {
 	record = s.turns.appendPart(s.appendAnswers(record))
 	record = appendUnlessZero(record, partInherited, s.inherited)
 	record = appendUnlessZero(record, partLatestPaid, s.latestPaid)
-	record = s.appendVersion(record)
+	record = s.appendOrders(s.appendVersion(s.ripening.appendPart(record)))
 	s.unsaved = nil
 	return record
 }
@@ -238,6 +243,7 @@ func (s *state) readPart(c *codec.Codec) {
 		}
 	case partLog:
 		c.Fail(s.log.restore(readBlob(c), readBlob(c)))
+		s.rewritten = s.log.end.Seq
 	case partClock:
 		s.moveClock(s.Clock.Wall+protocol.Time(readNumber(c)), Uptime{})
 	case partTimedClock:
@@ -259,12 +265,14 @@ func (s *state) readPart(c *codec.Codec) {
 		s.readStopped(c)
 	case partNamed:
 		s.putAnswer(readAnswer(c))
+	case partOrder:
+		s.readOrder(c)
 	case partNameUsed:
 		s.usedNames = append(s.usedNames, readNumber(c))
 	case partNamesMoved:
 		s.namesMoved = true
 	case partTableVersion:
-		s.noted.Version, s.noted.Billed = uint64(readNumber(c)), readNumber(c)
+		s.noted.Walk(c)
 	case partReceived, partForgotten, partRival, partAnswer, partPaged, partShelved, partWaits, partCounted:
 		s.readOldPart(kind[0], c)
 	case partTurns:
@@ -272,6 +280,8 @@ func (s *state) readPart(c *codec.Codec) {
 		c.Struct(s.turns)
 	case partLatestPaid:
 		s.latestPaid = protocol.Time(readNumber(c))
+	case partRipening:
+		c.Struct(&s.ripening)
 	case partStamps:
 		c.Struct(&s.stamps)
 	case partInherited:

@@ -1,7 +1,7 @@
 package device
 
 import (
-	"slices"
+	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -17,9 +17,41 @@ func (d *Device) buildOn(f *protocol.Confirmation, tip position) {
 	}
 }
 
+// ripeAfter is far longer than a mirror lags. Until then, the device may have the only copy of an entry that would outlast the nodes' disks.
+const ripeAfter = time.Minute
+
+// A ripening is how much of the log has been confirmed for that long, by the ledger's clock.
+type ripening struct {
+	Ripe, Next uint64
+	Since      protocol.Time // when the log was confirmed up to Next
+}
+
+func (r ripening) appendPart(b []byte) []byte {
+	if r == (ripening{}) {
+		return b
+	}
+	return appendPart(b, partRipening, &r)
+}
+
+// ripen takes in an answer's tip and time, before the log is confirmed that far.
+func (d *Device) ripen(tip uint64, now protocol.Time) {
+	r := ripening{min(d.ripening.Ripe, d.Confirmed), min(d.ripening.Next, d.Confirmed), d.ripening.Since} // A rollback lowers Confirmed.
+	if longAgo := now.Add(-protocol.PeriodOf(ripeAfter)); d.Heard.Time <= longAgo {
+		r = ripening{d.Confirmed, tip, now}
+	} else if r.Since <= longAgo || r.Ripe == r.Next {
+		r = ripening{r.Next, tip, now}
+	}
+	if d.config.Recent > 0 && (r.Ripe != d.ripening.Ripe || r.Next != d.ripening.Next) {
+		d.ripening, d.unsaved = r, r.appendPart(d.unsaved)
+	}
+}
+
 // trim drops no entry beyond recorded, since the device would then know of that payment from nowhere.
 func (d *Device) trim(recorded uint64) {
 	through := min(recorded, d.Confirmed-min(d.Confirmed, uint64(d.config.Recent)))
+	if d.config.Recent > 0 {
+		through = min(through, d.ripening.Ripe)
+	}
 	if d.Grant.Request != 0 {
 		through = min(through, d.Grant.Tip) // a receipt's tail reaches back to its grant
 	}
@@ -123,8 +155,8 @@ func (d *Device) noteEnrolment() {
 	if d.Life&dropped != 0 {
 		d.Life &^= dropped
 		d.noteCore()
-		if stop := (Notice{Kind: DeviceStopped}); d.Life == inUse && slices.ContainsFunc(d.notices, stop.sameNews) {
-			d.notify(stop) // with no amount, it takes back the one that nobody has seen
+		if d.Life == inUse {
+			d.takeBack(Notice{Kind: DeviceStopped})
 		}
 	}
 }

@@ -23,6 +23,8 @@ func rolledBack(t *testing.T) (payer *phone, answer func(code protocol.Code, epo
 	for range 3 {
 		payer.pay(shop, 10)
 	}
+	fixture.Must(payer.Adopt(payer.committee.Confirm(fixture.Must(payer.Report()).Command)))
+	payer.committee.Pass(ripeAfter)
 	real := payer.ask()
 	fixture.Must(payer.Adopt(real))
 	return payer, func(code protocol.Code, epoch uint32, tip, request uint64) *protocol.Confirmation {

@@ -16,10 +16,7 @@ func (d *Device) Unsettled() ([]sales.Question, error) { return FromTable(d, (*s
 // Settle applies the answers, as sales.Table.Settle does.
 func (d *Device) Settle(answers sales.Answers) (open []*sales.Question, news []Received, _ error) {
 	err := d.heed(answers.Stamp.Epoch, func() error {
-		return d.edit(func(t *sales.Table) error {
-			open, news = t.Settle(answers)
-			return nil
-		})
+		return d.edit(func(t *sales.Table) { open, news = t.Settle(answers) })
 	})
 	if err != nil {
 		return nil, nil, err
@@ -36,16 +33,15 @@ func (d *Device) HandIn(q sales.Question) ([]byte, error) {
 // HandIns is HandIn, and also returns the receipt's stretches, which go before it, in order.
 func (d *Device) HandIns(q sales.Question) (stretches [][]byte, command []byte, err error) {
 	var recalled *protocol.Receipt
-	read := func(t *sales.Table) error {
+	read := func(t *sales.Table) {
 		if recalled != nil {
 			t.Recall(&q, recalled)
 		}
 		stretches, command = t.HandIns(&q)
-		return nil
 	}
-	if err = d.Table(read); err == nil && len(command) == 0 && d.config.Recall != nil {
+	if err = d.Edit(read); err == nil && len(command) == 0 && d.config.Recall != nil {
 		if recalled, err = d.config.Recall(q.SpendID); err == nil {
-			err = d.Table(read)
+			err = d.Edit(read)
 		}
 	}
 	return stretches, command, err
@@ -54,10 +50,7 @@ func (d *Device) HandIns(q sales.Question) (stretches [][]byte, command []byte, 
 // KeepUnseen keeps payments as Receive would, but with no receipts to check or store: Config.Recall
 // makes the few that are ever handed in. It is for simulations, which cannot afford a hundred million.
 func (d *Device) KeepUnseen(payments []Received) error {
-	return d.Table(func(t *sales.Table) error {
-		t.KeepUnseen(payments)
-		return nil
-	})
+	return d.Edit(func(t *sales.Table) { t.KeepUnseen(payments) })
 }
 
 // Rivals lists the receipts that were refused because their numbers are taken, and may prove forks.
@@ -65,10 +58,7 @@ func (d *Device) Rivals() ([]sales.Question, error) { return FromTable(d, (*sale
 
 // DropRival forgets one of the Rivals.
 func (d *Device) DropRival(q sales.Question) error {
-	return d.Table(func(t *sales.Table) error {
-		t.DropRival(&q)
-		return nil
-	})
+	return d.Edit(func(t *sales.Table) { t.DropRival(&q) })
 }
 
 // Defer notes whether the device is leaving receipts to their payers, and returns for how long it has been.

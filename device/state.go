@@ -18,10 +18,12 @@ type state struct {
 	strays  map[uint64]strayFact // by sequence number; see bounce.go
 	notices []Notice
 	answers map[protocol.Hash]*answer
-	stall   *stall // nil until it needs one
-	turns   *turns // nil until it has had one
+	orders  map[string][]byte // the standing orders, encoded, by their IDs
+	stall   *stall            // nil until it needs one
+	turns   *turns            // nil until it has had one
 	roster  *protocol.Roster
 
+	ripening   ripening
 	inherited  protocol.Time // a turn from up to this time began under release 1.0.0
 	latestPaid protocol.Time // the latest date of any single request that it has paid
 
@@ -34,7 +36,8 @@ type state struct {
 
 	unsaved    []byte // the record that the operation under way will write
 	savedClock clock
-	stored     int // bytes in the storage
+	stored     int    // bytes in the storage
+	rewritten  uint64 // the last entry that its first record has; opening hashes each later one
 }
 
 // core is the part of the state that has a fixed size. It is stored as

@@ -1,6 +1,9 @@
 package device
 
-import "ferrowmere.coop/tallyline/device/ordered"
+import (
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/sales"
+)
 
 // Storage is a durable list of records, which holds a device's key, log and grant.
 // Several handles (processes, browser tabs) may share one list.
@@ -42,6 +45,30 @@ type Home interface {
 	Store() ordered.Store
 }
 
+// A BillKeeper is a Home that keeps copies of bills apart from its Store, so that they outlive it.
+type BillKeeper interface {
+	// CopyBills adds some. If they are Vital and it returns nil, they survive a power cut.
+	CopyBills(sales.Copies) error
+	// BillCopies returns all that it can read, oldest first.
+	BillCopies() [][]byte
+}
+
+func copyBills(home Home, c sales.Copies) error {
+	if keeper, ok := home.(BillKeeper); ok && len(c.Bills) > 0 {
+		if err := keeper.CopyBills(c); c.Vital {
+			return err
+		}
+	}
+	return nil
+}
+
+func billCopies(home Home) [][]byte {
+	if keeper, ok := home.(BillKeeper); ok {
+		return keeper.BillCopies()
+	}
+	return nil
+}
+
 // An Upgradable Home may have the further lists of the first format, which the device moves into its table.
 // They are "account", "statement", "names", "notes" and "dates", and others whose names start so or with "shelf-".
 type Upgradable interface {
@@ -49,10 +76,4 @@ type Upgradable interface {
 	OldList(name string) ([][]byte, error)
 	// DropOldLists deletes them all, if it can. It is called whenever a device that needs them no more is opened.
 	DropOldLists()
-}
-
-// A Mendable Home can replace a store that is damaged.
-type Mendable interface {
-	// Mend has an empty store filled, and then puts it in the place of the other, wholly or not at all.
-	Mend(fill func(ordered.Store) error) error
 }

@@ -233,6 +233,7 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	} else if f.Result.Code == protocol.Forked { // the log conflicts with spends that wait at the ledger, though some entries may match
 		return d.stopAsCopy(d.log.end.Seq + 1)
 	}
+	d.ripen(s.Tip, f.Outcome.Time)
 	d.confirm(s)
 	d.saw(protocol.Stamp{Epoch: f.Outcome.Epoch, Height: f.Outcome.Height})
 	if f.Outcome.Time > d.Heard.Time {

@@ -209,6 +209,7 @@ func TestRecentPaymentsShowHowFarTheyHaveGot(t *testing.T) {
 		payer.pay(shop, amount+1)
 	}
 	payer.sync()
+	payer.syncLater()
 	payer.pay(shop, 4)
 	payer.restart()
 	list := fixture.Must(payer.Payments())

@@ -5,38 +5,41 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"iter"
+	"slices"
 
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Table runs one transaction on the device's table of sales, in the device's turn at its storage.
-// It saves what the function has changed, even if that returns an error.
-func (d *Device) Table(work func(*sales.Table) error) error {
+// Edit runs one transaction on the device's table of sales, in the device's turn at its storage.
+func (d *Device) Edit(work func(*sales.Table)) error {
 	return d.do(func() error { return d.edit(work) })
 }
 
-// FromTable is Device.Table for a function with a result.
+// Table is Edit for a function that may refuse. What that has changed is saved all the same.
+func (d *Device) Table(work func(*sales.Table) error) (refusal error) {
+	err := d.Edit(func(t *sales.Table) { refusal = work(t) })
+	return cmp.Or(err, refusal)
+}
+
+// FromTable is Edit for a function with a result.
 func FromTable[T any](d *Device, work func(*sales.Table) T) (T, error) {
 	return get(d, func() (result T, _ error) {
-		err := d.edit(func(t *sales.Table) error {
-			result = work(t)
-			return nil
-		})
+		err := d.edit(func(t *sales.Table) { result = work(t) })
 		return result, err
 	})
 }
 
-// edit is Table within an operation. The record is saved first, since the table's stamps rest on its handovers.
-func (d *Device) edit(work func(*sales.Table) error) (refusal error) {
+// edit is Edit within an operation. The record is saved first, since the table's stamps rest on its handovers.
+func (d *Device) edit(work func(*sales.Table)) error {
 	if err := d.upgrade(); err != nil {
 		return err
 	} else if err := d.save(); err != nil {
 		return err
 	}
-	err := d.mending(d.storage.Store(), func(t *sales.Table) { refusal = work(t) })
-	return cmp.Or(err, refusal)
+	return d.mending(d.storage.Store(), work)
 }
 
 // consult is edit for paying and syncing, which must go on whatever has become of the table. It may save nothing.
@@ -46,8 +49,7 @@ func (d *Device) consult(look func(*sales.Table)) error {
 	if err := d.upgrade(); err != nil && d.old == nil {
 		return err
 	} else if err != nil {
-		store = ordered.Memory()
-		if err := d.old.copyTo(store, d); err != nil {
+		if store, err = d.old.standIn(d); err != nil {
 			return err
 		}
 	}
@@ -68,14 +70,14 @@ func (d *Device) consult(look func(*sales.Table)) error {
 // mending is transact, but replaces a store that proves to be damaged with what can be saved of it, and tries again.
 func (d *Device) mending(store ordered.Store, work func(*sales.Table)) error {
 	err := d.transact(store, work)
-	home, mendable := d.storage.(Mendable)
-	if !mendable || !errors.Is(err, ordered.ErrCorrupt) {
+	damaged, replaceable := store.(ordered.Replaceable)
+	if !replaceable || !errors.Is(err, ordered.ErrCorrupt) {
 		return err
 	}
-	if home.Mend(func(fresh ordered.Store) error { return d.transact(fresh, sales.Salvage(store)) }) != nil {
+	if saved := ordered.Memory(); d.transact(saved, sales.Salvage(store)) != nil || damaged.Replace(saved) != nil {
 		return err
 	}
-	return d.transact(d.storage.Store(), work)
+	return d.transact(store, work)
 }
 
 func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
@@ -87,14 +89,14 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window, DropLines: d.config.DropLines,
 		})
 		if t.Version < d.noted.Version { // it has been deleted, or put back from a backup
-			t.Lose(d.noted)
+			t.Lose(d.noted, billCopies(d.storage))
 		}
 		if t.JustLost() {
 			d.damage = max(d.damage, noticed)
 		}
 		work(t)
 		t.Close()
-		return nil
+		return copyBills(d.storage, t.Copies()) // first, so that no bill is without one
 	})
 	if err == nil && d.old == nil {
 		d.reached = t.Reach
@@ -109,7 +111,11 @@ func (d *Device) followTable() {
 	if d.trim(d.recorded); d.log.base.Seq > base {
 		d.noteCore()
 	}
-	reach := sales.Reach{Version: max(d.noted.Version, d.reached.Version), Billed: max(d.noted.Billed, d.reached.Billed)}
+	reach := d.noted
+	if d.reached.Version > reach.Version {
+		reach = d.reached
+	}
+	reach.Billed = max(d.noted.Billed, d.reached.Billed)
 	if d.recorded = 0; reach != d.noted {
 		d.noted = reach
 		d.unsaved = d.appendVersion(d.unsaved)
@@ -121,7 +127,7 @@ func (s *state) appendVersion(b []byte) []byte {
 	if s.noted == (sales.Reach{}) {
 		return b
 	}
-	return appendNumber(appendNumber(append(b, partTableVersion), int64(s.noted.Version)), s.noted.Billed)
+	return codec.Append(append(b, partTableVersion), s.noted.Walk)
 }
 
 // ownPayments implements sales.Log.
@@ -129,30 +135,37 @@ type ownPayments state
 
 func (o *ownPayments) Dropped() uint64 { return o.log.base.Seq }
 
-func (o *ownPayments) Payments(after uint64, text string) iter.Seq[*sales.Sale] {
+func (o *ownPayments) Entries(after uint64, text string) iter.Seq2[uint64, *protocol.Entry] {
 	s := (*state)(o)
 	after = min(after, s.Confirmed)
-	from := after
-	for seq := range s.strayed() {
-		if s.progress(seq) != Confirmed {
-			from = min(from, seq-1)
-		}
-	}
-	return func(yield func(*sales.Sale) bool) {
-		row := new(sales.Sale)
-		for seq, e := range s.log.search(from, []byte(text)) {
-			*row = sales.Sale{Kind: protocol.MovedBySpend, SpendID: protocol.SpendID{Device: s.Device, Seq: seq}, From: s.Account, Entry: e, Marks: sales.Own}
-			switch row.Answer.Stamp = s.roster.Stamp(s.newest()); s.progress(seq) {
-			case Confirmed:
-				row.Answer.Fate, row.Answer.At = sales.Paid, s.Heard.Time
-			case Refused:
-				row.Answer.Fate = s.whyRefused(seq)
-			}
-			if (seq > after || row.Answer.Fate != sales.Paid) && !yield(row) {
+	return func(yield func(uint64, *protocol.Entry) bool) {
+		for seq := range s.strayed() {
+			if seq <= after && s.progress(seq) != Confirmed && !yield(seq, s.log.entry(seq)) {
 				return
 			}
 		}
+		s.log.search(after, []byte(text))(yield)
 	}
+}
+
+func (o *ownPayments) Payment(seq uint64) *sales.Sale {
+	s, e := (*state)(o), o.log.entry(seq)
+	if e == nil {
+		return nil
+	}
+	row := &sales.Sale{Kind: protocol.MovedBySpend, SpendID: protocol.SpendID{Device: s.Device, Seq: seq}, From: s.Account, Entry: *e, Marks: sales.Own}
+	switch row.Answer.Stamp = s.roster.Stamp(s.newest()); s.progress(seq) {
+	case Confirmed:
+		row.Answer.Fate, row.Answer.At = sales.Paid, s.Heard.Time
+	case Refused:
+		row.Answer.Fate = s.whyRefused(seq)
+	}
+	return row
+}
+
+func (o *ownPayments) Refused() []uint64 {
+	s := (*state)(o)
+	return slices.DeleteFunc(slices.Collect(s.strayed()), func(seq uint64) bool { return s.progress(seq) != Refused })
 }
 
 // LastHeard returns the account as of the last sync.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/ordered/orderedtest"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -296,13 +297,30 @@ func TestAnOldPartIsNeverGoodOrRefundedAgain(t *testing.T) {
 	}
 }
 
-// A mendable storage replaces a table that is damaged, as a folder does.
-type mendable struct{ *Memory }
+// A mendable store can be replaced, as a folder's can.
+type mendable struct{ ordered.Store }
 
-func (m mendable) Mend(fill func(ordered.Store) error) error {
-	fresh := ordered.Memory()
-	defer func() { m.Rows = fresh }()
-	return fill(fresh)
+func (m *mendable) Erase() error { return m.Replace(ordered.Memory()) }
+
+func (m *mendable) Replace(with ordered.Store) error {
+	m.Store = with
+	return nil
+}
+
+func TestAWalletKeepsItsReceiptsThoughAnyPageIsDamaged(t *testing.T) {
+	for _, count := range []int{0, 20} {
+		_, payer, shop := newPair(t)
+		pages := new(orderedtest.Pages)
+		shop.memory.Rows = ordered.Paged(pages)
+		shop.expectReceive(payer.pay(shop, 1).Receipt, protocol.OK)
+		shop.sellMany(count)
+		want, whole := shop.handIns(), maps.Clone(pages.Stored)
+		for number := range whole {
+			pages.Stored = maps.Clone(whole)
+			pages.Stored[number], shop.memory.Rows = []byte{}, ordered.Paged(pages)
+			require.True(t, maps.Equal(want, shop.handIns()), "page %d", number)
+		}
+	}
 }
 
 // A damaged file may lead to its own older pages.
@@ -313,8 +331,8 @@ func TestATillWhoseRowsHaveGoneBackReportsNoSaleAsNewAgain(t *testing.T) {
 		older := shop.memory.Clone().Rows
 		shop.settle(Confirmed, r)
 		shop.expectReceive(payer.pay(shop, 2).Receipt, protocol.OK)
-		if shop.memory.Rows, shop.storage = older, (mendable{shop.memory}); damaged {
-			shop.memory.Rows = damagedStore{older}
+		if shop.memory.Rows = older; damaged {
+			shop.memory.Rows = &mendable{damagedStore{older}}
 		}
 		require.NotEmpty(t, shop.handIns()[r.SpendID])
 		shop.settle(Confirmed, r)
@@ -328,6 +346,6 @@ func TestADeviceTakesNothingFromAnothersTable(t *testing.T) {
 	other := s.otherTill
 	other.memory.Rows = s.shop.memory.Clone().Rows
 	fixture.WantCode(t, errOf(other.Refunds(r.SpendID)), CorruptLog)
-	other.storage = mendable{other.memory}
+	other.memory.Rows = &mendable{other.memory.Rows}
 	fixture.WantCode(t, errOf(other.Refunds(r.SpendID)), NoReceipt)
 }

@@ -1,70 +1,68 @@
 package device
 
 import (
-	"cmp"
-
 	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Together runs several operations in one turn at the storage and one transaction on the table, so that they share its writes
-// to the disk. work must use only the device that it is given, and must tell nobody of its results until Together returns.
+// Together runs several operations in one turn at the storage, so that they share one record and one transaction on the table.
+// work must use only the device that it is given, and must tell nobody of its results until Together returns.
 //
-// If that transaction fails, work runs again, on d itself. Each operation then meets the failure, or mends it, in its usual way.
+// If that turn fails, work runs again, on d itself. Each operation then meets the failure, or mends it, in its usual way.
+// The record may have been saved by then, so a payment must have a name.
 func (d *Device) Together(work func(*Device)) {
 	if d.nested {
 		work(d)
 		return
 	}
+	held := &heldHome{home: d.storage}
+	inner := &Device{config: d.config, storage: held, nested: true}
 	err := d.do(func() error {
 		if err := d.upgrade(); err != nil {
 			return err
-		} else if err := d.save(); err != nil {
-			return err
 		}
-		held := &heldHome{Home: d.storage}
-		inner := &Device{config: d.config, storage: held, damage: d.damage, state: d.state, nested: true}
+		reached := d.reached
 		err := d.storage.Store().Update(func(w ordered.Writer) error {
 			held.rows = w
-			work(inner)
-			return held.failure
+			d.lend(inner, work)
+			if held.failure = d.save(); held.failure != nil { // first, as in edit
+				return held.failure
+			}
+			return copyBills(d.storage, held.copies)
 		})
-		if err != nil {
-			inner.reached = d.reached
-		}
-		d.state, d.damage = inner.state, inner.damage
-		if held.failure != nil { // the next operation starts again from what is durable
-			d.unsaved = nil
+		if err != nil { // the table has taken in nothing
+			d.reached, d.recorded = reached, 0
 		}
 		return err
 	})
-	if err != nil {
+	if protocol.CodeOf(held.failure) == ordered.MaybeSaved { // another try might fail with an error that does not say so
+		work(inner)
+	} else if err != nil {
 		work(d)
 	}
 }
 
-// A heldHome is one that is locked already, and has a transaction open. After one write has failed, it does nothing more.
+// lend takes the state back even if work ends in a panic, as it does at a damaged row.
+func (d *Device) lend(inner *Device, work func(*Device)) {
+	inner.state, inner.damage = d.state, d.damage
+	defer func() { d.state, d.damage = inner.state, inner.damage }()
+	work(inner)
+}
+
+// A heldHome is one that is locked already, and has a transaction open. It is given no record.
 type heldHome struct {
-	Home
+	Storage
+	home    Home
 	rows    ordered.Writer
+	copies  sales.Copies
 	failure error
 }
 
-func (h *heldHome) Lock() ([][]byte, bool, error) { return nil, false, h.failure }
-func (h *heldHome) Unlock()                       {}
-func (h *heldHome) Append(record []byte) error    { return h.write(h.Home.Append, record) }
-func (h *heldHome) Replace(record []byte) error   { return h.write(h.Home.Replace, record) }
-
-func (h *heldHome) write(save func([]byte) error, record []byte) error {
-	if h.failure == nil {
-		h.failure = save(record)
-	}
-	return h.failure
-}
-
-func (h *heldHome) Store() ordered.Store                    { return h }
-func (h *heldHome) View(f func(ordered.Reader) error) error { return f(h.rows) }
-
-func (h *heldHome) Update(f func(ordered.Writer) error) error {
-	h.failure = cmp.Or(h.failure, f(h.rows))
-	return h.failure
-}
+func (h *heldHome) Lock() ([][]byte, bool, error)             { return nil, false, h.failure }
+func (h *heldHome) Unlock()                                   {}
+func (h *heldHome) Store() ordered.Store                      { return h }
+func (h *heldHome) View(f func(ordered.Reader) error) error   { return f(h.rows) }
+func (h *heldHome) Update(f func(ordered.Writer) error) error { return f(h.rows) }
+func (h *heldHome) CopyBills(c sales.Copies) error            { h.copies.Add(c); return nil }
+func (h *heldHome) BillCopies() [][]byte                      { return billCopies(h.home) }

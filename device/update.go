@@ -1,6 +1,8 @@
 package device
 
 import (
+	"slices"
+
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -49,13 +51,18 @@ func (d *Device) keep(view *protocol.AccountView, work func(*sales.Table)) error
 		d.dropFormerName(view.Name)
 	}
 	var recorded uint64
-	err := d.edit(func(t *sales.Table) error {
+	var undone []protocol.ActionKind
+	err := d.edit(func(t *sales.Table) {
 		work(t)
-		recorded = t.Recorded
-		return nil
+		recorded, undone = t.Recorded, t.Undone()
 	})
 	if err != nil {
 		return err
+	}
+	for _, kind := range undone {
+		if n := (Notice{Kind: OrderUndone, Why: protocol.Code(kind)}); !slices.Contains(d.notices, n) {
+			d.notify(n)
+		}
 	}
 	for seq := range d.strayed() {
 		if d.isInDoubt(seq) { // its member has yet to be told if it bounced

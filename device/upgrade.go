@@ -1,8 +1,10 @@
 package device
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/sales"
@@ -14,7 +16,16 @@ import (
 // the old lists are untouched, so an upgrade that is cut short just begins again.
 
 // version1 is what the record of such a device holds for the table.
-type version1 struct{ sales.Old }
+type version1 struct {
+	sales.Old
+	inMemory ordered.Store // see standIn
+
+	failure  error // of the last try to upgrade
+	failedAt time.Time
+}
+
+// upgradeRest is how long a failed upgrade is not tried again, except for a receipt. Each try may copy most of the history.
+const upgradeRest = time.Minute
 
 func (s *state) readOldPart(kind byte, c *codec.Codec) {
 	if s.old == nil {
@@ -61,11 +72,17 @@ func (o *version1) finish(s *state) {
 
 // upgrade does nothing for a device that is in the present format.
 func (d *Device) upgrade() error {
-	if d.old == nil {
+	o := d.old
+	if o == nil {
 		return nil
+	} else if o.failure != nil && d.config.Now().Sub(o.failedAt).Abs() < upgradeRest {
+		return o.failure
 	}
-	if err := d.old.copyTo(d.storage.Store(), d); err != nil {
-		return fmt.Errorf("nothing is lost, but this device's records could not be moved to their new format, which needs room for a copy of them: %w", err)
+	if err := o.copyTo(d.storage.Store(), d); err != nil {
+		_ = erase(d.storage.Store()) // The log needs the room, to go on paying.
+		o.failure = fmt.Errorf("nothing is lost, but this device's records could not be moved to their new format, which needs room for a copy of them: %w", err)
+		o.failedAt = d.config.Now()
+		return o.failure
 	}
 	d.old = nil
 	if err := d.compact(); err != nil {
@@ -82,12 +99,9 @@ func (d *Device) dropOldLists() error {
 }
 
 func (o *version1) copyTo(store ordered.Store, d *Device) error {
-	err := store.Update(func(w ordered.Writer) error {
-		for key := range w.Descend(nil, nil) {
-			w.Delete(key)
-		}
-		return nil
-	})
+	o.Progress = d.config.Upgrading
+	o.Progress(0)
+	err := erase(store)
 	if err != nil {
 		return err
 	}
@@ -99,4 +113,37 @@ func (o *version1) copyTo(store ordered.Store, d *Device) error {
 		d.damage = max(d.damage, noticed)
 	}
 	return err
+}
+
+func erase(store ordered.Store) error {
+	if s, ok := store.(ordered.Replaceable); ok {
+		return s.Erase()
+	}
+	return store.Update(func(w ordered.Writer) error {
+		for key := range w.Descend(nil, nil) {
+			w.Delete(key)
+		}
+		return nil
+	})
+}
+
+// standIn returns the table in memory, for a device that cannot be upgraded.
+func (o *version1) standIn(d *Device) (ordered.Store, error) {
+	if o.inMemory == nil {
+		store := ordered.Memory()
+		if err := o.copyTo(store, d); err != nil {
+			return nil, err
+		}
+		o.inMemory = unchanging{store}
+	}
+	return o.inMemory, nil
+}
+
+// An unchanging store undoes each transaction, so that nothing comes to rest on rows that no disk has.
+type unchanging struct{ ordered.Store }
+
+var errUndone = errors.New("this device's table cannot be changed until it is upgraded")
+
+func (s unchanging) Update(f func(ordered.Writer) error) error {
+	return s.Store.Update(func(w ordered.Writer) error { return errors.Join(f(w), errUndone) })
 }

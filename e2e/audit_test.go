@@ -43,7 +43,7 @@ func TestAnOutsiderAuditsWithOnlyTheCharter(t *testing.T) {
 	w.equal("spends in the node's folder", w.operate(0, "tallyline-node audit --dir %s", node).Spends, 4)
 
 	// Another ledger is sound by its own charter, and so fools only an auditor who brings none.
-	w.thaw()
+	w.thaw(version1)
 	w.operate(0, "tallyline-node audit --dir node")
 	w.says(w.operate(1, "tallyline-node audit --dir node --charter charter.json").Message, "another ledger's")
 	w.write("copy/charter.json", w.read("node/charter.json"))

@@ -18,6 +18,7 @@ func TestABatchIsCheckedWholeAndPaidOnce(t *testing.T) {
 	for _, last := range []string{"Total;;1270,50;", "Cy;" + ben + ";-5;", "Cy;" + ben + ";0;", "Cy;" + ben + "1;5;", "Cy;" + ben + ";5;" + strings.Repeat("x", 999), "Cy;" + ben + ";5;n\xf3mina"} {
 		w.write("wages.csv", wages+last)
 		w.says(w.refused("bad_csv", pay+" --fetch").Message, "line 6", "nothing was paid")
+		w.says(w.refused("bad_csv", pay+" --preview").Message, "line 6")
 	}
 	w.write("wages.csv", wages)
 	w.refused("usage", "pay --device office --batch wages.csv")
@@ -28,6 +29,7 @@ func TestABatchIsCheckedWholeAndPaidOnce(t *testing.T) {
 
 	w.says(w.text(pay+" --fetch --timeout 1m"), "Paid 1270.50 in 2 payments")
 	w.says(w.text(pay), "Nothing more was paid")
+	w.says(w.text("pay --device office --batch wages.csv --id W03 --fetch"), "Nothing more was paid")
 	w.refused("usage", pay+"\u200b") // which would pass for the same name, and pay again
 	w.write("wages.csv", wages+"Cy;"+ben+";5;")
 	w.refused("name_used", pay)

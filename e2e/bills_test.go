@@ -3,6 +3,8 @@ package e2e
 import (
 	"strings"
 	"testing"
+
+	"ferrowmere.coop/tallyline/internal/app/local"
 )
 
 func TestABillIsSentAsALinkOrAPictureAndListedUntilItIsPaid(t *testing.T) {
@@ -28,7 +30,26 @@ func TestABillIsSentAsALinkOrAPictureAndListedUntilItIsPaid(t *testing.T) {
 	w.equal("the rest", w.do("pay --device phone %s", w.do("bills --device till invoice-17").Request).Amount, 4_00)
 	w.refused("already_paid", "pay --device phone %s", link)
 	w.do("sync --device phone")
-	w.do("sync --device till")
+	w.says(w.text("sync --device till"), "Bill invoice-17 is paid: 24.00")
 	w.says(w.text("bills --device till"), "None")
 	w.refused("unknown_bill", "bills --device till invoice-18")
+}
+
+func TestTwoDevicesWithSignalPayALinkOnce(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "0", "till")
+	w.member("farm", "100", "phone", "laptop")
+	link := strings.TrimSpace(w.text("request --device till 9 --link"))
+	w.do("pay --device phone %s", link)
+	w.refused("already_paid", "pay --device laptop %s", link)
+	w.equal("the shop's balance", w.balance("shop").Balance, 9_00)
+}
+
+func TestLong_ALinkIsPaidWithNoSignal(t *testing.T) {
+	w := ownWorld(t, local.Spec{})
+	w.member("shop", "0", "till")
+	w.member("farm", "100", "phone")
+	w.Stop()
+	paid := w.do("pay --device phone %s --timeout 1h", strings.TrimSpace(w.text("request --device till 9 --link")))
+	w.equal("what the seller takes", w.do("receive --device till %s", paid.Receipt).Amount, 9_00)
 }

@@ -30,6 +30,22 @@ func TestABookkeeperReadsUntilTheKeyIsWithdrawn(t *testing.T) {
 	w.refused("not_allowed", "statement CHARTER --bookkeeper books.key")
 }
 
+func TestLong_AnAppointmentThatGotNoAnswerIsFinishedByRunningItAgain(t *testing.T) {
+	w := newFrontedWorld(t)
+	w.open("shop", "100")
+	const appoint = "bookkeeper appoint CHARTER --recovery shop.key --new %s"
+	held := w.timesOut(noQuorum, appoint, "books.key")
+	w.do(appoint, "books.key")
+	w.deliver(held)
+	w.do("balance CHARTER --bookkeeper books.key")
+
+	w.timesOut(answersLost, appoint, "next.key")
+	w.eventually("the next key to read", func() bool { return w.try("balance CHARTER --bookkeeper next.key").Error == "" })
+	w.do("bookkeeper dismiss CHARTER --recovery shop.key")
+	w.refused("file_exists", appoint, "next.key")
+	w.refused("not_allowed", "balance CHARTER --bookkeeper next.key")
+}
+
 func TestAStatementTakesDatesAndACursorUnderEitherVersionOfTheRules(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4, Amend: underRules1})
 	mill := w.member("mill", "0")

@@ -184,7 +184,7 @@ func TestALeaverPaysNothingAfterItsNextSyncAndIsReportedUntilSettled(t *testing.
 	w.says(strings.Join(strings.Fields(w.text("overview STEWARD")), " "), "Credit limits 100.00 still out above that 300.00")
 
 	w.equal("what the leaver can pay after a sync", w.do("sync --device phone").Remaining, 0)
-	w.refused("over_grant", "pay --device phone %s 250.00", shop)
+	w.says(w.refused("over_grant", "pay --device phone %s 250.00", shop).Message, "the account was closed")
 	w.says(w.text("notices --device phone"), "gave 292.00 back to the account: the stewards have closed the account")
 	w.equal("its escrow", w.balance("ada").Escrow, 0)
 

@@ -25,7 +25,7 @@ import (
 var notRules = strings.Fields(`
 	ledger.CheckpointVersion ledger.streamBuffer ledger.maxRowBytes ledger.pageSize ledger.newestPage ledger.pastBlocks ledger.pastRows ledger.pastBalances ledger.pastRenamed
 	ledger.warmBatch ledger.maxScan ledger.maxPageRows ledger.Changes ledger.Bars ledger.Repeats ledger.Retries
-	ledger.namesTogether ledger.ringChunk ledger.shelfPages ledger.shelfSize ledger.undatedSlot ledger.walkStep protocol.dayLength
+	ledger.linksPerChunk ledger.namesTogether ledger.ringChunk ledger.shelfPages ledger.shelfSize ledger.undatedSlot ledger.walkStep protocol.dayLength
 	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent protocol.groupMarks protocol.familiarAfter protocol.maxFamiliar
 	protocol.MaxPage protocol.MaxAnswerBytes protocol.MaxUpdateSpends protocol.MaxHandIns`)
 

@@ -249,10 +249,12 @@ func (h *history) advances(shop p.AccountID) {
 	n.phones[0].release(0)
 }
 
-// moveIn brings two balances in two parts, the credit first.
+// moveIn undoes half a move, and then brings two balances in two parts, the credit first.
 func (h *history) moveIn() {
 	members := []p.Opening{{Name: "Uper Farm", MemberNo: "1", Balance: 5_00}, {Name: "Lower Farm", MemberNo: "2", Limit: 9_00, Balance: -5_00}}
-	books := p.BooksOf(members)
+	h.order(p.OK, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members, ""), First: 1, Openings: members[1:]})
+	h.order(p.OK, p.Action{Kind: p.UndoMove})
+	books := p.BooksOf(members, "second try")
 	upper := h.order(p.OK, p.Action{Kind: p.MoveIn, Books: books, Openings: members[:1]}).Account
 	h.order(p.Unbalanced, p.Action{Kind: p.MoveIn, Books: books, First: 1, Openings: members[:1]})
 	h.order(p.OK, p.Action{Kind: p.MoveIn, Books: books, First: 1, Openings: members[1:]})

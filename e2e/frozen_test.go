@@ -36,6 +36,24 @@ import (
 // frozenDir has a README, which says what to do when one of these tests fails.
 const frozenDir = "../testdata/frozen"
 
+// A frozen is the data of one version. A node passes over a checkpoint or an index whose format has changed since.
+type frozen struct {
+	name, dir               string
+	oldCheckpoint, oldIndex bool
+}
+
+var (
+	version1 = frozen{name: "version 1", dir: frozenDir, oldCheckpoint: true, oldIndex: true}
+	version2 = frozen{name: "version 2", dir: frozenDir + "/version2"}
+)
+
+func eachVersion(t *testing.T, test func(*testing.T, frozen)) {
+	t.Parallel()
+	for _, f := range []frozen{version1, version2} {
+		t.Run(f.name, func(t *testing.T) { test(t, f) })
+	}
+}
+
 // -freeze is for the release of a new version. It is off since new files prove nothing about old ones.
 // It has no gain to measure; journal/frozen-data.md says what the files guard.
 var freeze = flag.String("freeze", "", "freeze this build's data in a `folder` that does not exist yet")
@@ -49,8 +67,8 @@ func TestFreezeANewVersion(t *testing.T) {
 }
 
 // thaw copies the frozen node, with the modes that git does not keep.
-func (w *world) thaw() *home.Home {
-	w.check(os.CopyFS(w.work, os.DirFS(frozenDir)))
+func (w *world) thaw(f frozen) *home.Home {
+	w.check(os.CopyFS(w.work, os.DirFS(f.dir)))
 	w.check(os.Chmod(w.path("node/node.key"), 0o600))
 	return fixture.Must(home.Open(w.path("node")))
 }
@@ -63,14 +81,17 @@ func verifiersOf(node *home.Home, roster *protocol.Roster) protocol.Verifiers {
 	return roster.Verifiers(roster.Secrets(node.BoxSecret()))
 }
 
-func frozenFindings() (want store.Findings) {
-	_ = json.Unmarshal(fixture.Must(fs.ReadFile(os.DirFS(frozenDir), "audit.json")), &want)
+func (f frozen) findings() (want store.Findings) {
+	_ = json.Unmarshal(fixture.Must(fs.ReadFile(os.DirFS(f.dir), "audit.json")), &want)
 	return want
 }
 
-// unindexed is what an audit finds before the node has built its index again, since the frozen one is in an older format.
-func unindexed(found store.Findings) store.Findings {
-	found.Indexed = 0
+// thawed is what an audit finds before the node has built any index again.
+func (f frozen) thawed() store.Findings {
+	found := f.findings()
+	if f.oldIndex {
+		found.Indexed = 0
+	}
 	return found
 }
 
@@ -85,34 +106,36 @@ func (w *world) audit(binary, dir string) (found store.Findings) {
 	return found
 }
 
-func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
-	t.Parallel()
+func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) { eachVersion(t, replayFrozen) }
+
+func replayFrozen(t *testing.T, f frozen) {
 	w := &world{T: t, work: t.TempDir()}
-	node, want := w.thaw(), frozenFindings()
+	node, want := w.thaw(f), f.findings()
 	roster := fixture.Must(membership.LoadRoster(node))
 	verifiers := verifiersOf(node, roster)
 	found, err := store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, roster.BlockVerifier, store.Scope{})
 	if err != nil {
 		t.Fatalf("%v\nThis build cannot replay what an earlier one wrote. See testdata/frozen/README.md.", err)
 	}
-	w.equal("from block 1", found, unindexed(want))
+	w.equal("from block 1", found, f.thawed())
 
 	stored := openStore(node)
 	replayed := uint64(0)
 	loaded, err := stored.Load(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }})
 	w.check(err)
 	w.equal("as a node loads it", loaded.OutcomeHash(), want.Outcome)
-	w.equal("blocks replayed, since the checkpoint's format is an older one", replayed, want.Height)
+	w.equal("whether it replayed every block", replayed == want.Height, f.oldCheckpoint)
 	w.check(stored.Reindex(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers}))
 	w.check(stored.Close())
 	w.equal("with the index built again", fixture.Must(store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, roster.BlockVerifier, store.Scope{})), want)
 }
 
 func TestFrozenExportStillVerifies(t *testing.T) {
-	t.Parallel()
-	w := &world{T: t, work: t.TempDir()}
-	w.thaw()
-	w.operate(0, "tallyline verify --charter export/charter.json export/books.journal")
+	eachVersion(t, func(t *testing.T, f frozen) {
+		w := &world{T: t, work: t.TempDir()}
+		w.thaw(f)
+		w.operate(0, "tallyline verify --charter export/charter.json export/books.journal")
+	})
 }
 
 // The kinds are taken from the code, so a new one fails this test until the story has it.
@@ -135,7 +158,7 @@ func TestFrozenArchiveAndStoryHaveEveryKindOfCommandOrderEntryAndPosting(t *test
 	has["handover"], has["rush"], has["stretch"] = false, false, false
 	has["Entry.Extension"] = true // No version has one.
 
-	w.noteKinds(has, w.thaw())
+	w.noteKinds(has, w.thaw(version1))
 	h := playStory(w)
 	h.leaveAlone()
 	w.noteKinds(has, w.Nodes[0].Home)
@@ -189,8 +212,10 @@ func (w *world) noteKinds(has map[string]bool, node *home.Home) {
 }
 
 func TestFrozenDevicePaysAndSyncsWithTheFrozenNode(t *testing.T) {
-	w, port := emptyWorld(t)
-	w.runFrozen(testbin.Path(t, "tallyline-node"), port)
+	eachVersion(t, func(t *testing.T, f frozen) {
+		w, port := emptyWorld(t)
+		w.runFrozen(f, testbin.Path(t, "tallyline-node"), port)
+	})
 }
 
 func (w *world) startNode(node *local.Node) {
@@ -203,10 +228,10 @@ func (w *world) startNode(node *local.Node) {
 }
 
 // runFrozen starts the frozen node, which is a committee by itself, and has the frozen device carry on with it.
-func (w *world) runFrozen(binary string, port int) {
+func (w *world) runFrozen(f frozen, binary string, port int) {
 	w.Committee = new(local.Committee) // no command here names a charter or a steward
-	node := &local.Node{Home: w.thaw(), Command: []string{binary, "run"}}
-	w.equal("the audit", w.audit(binary, node.Dir), unindexed(frozenFindings()))
+	node := &local.Node{Home: w.thaw(f), Command: []string{binary, "run"}}
+	w.equal("the audit", w.audit(binary, node.Dir), f.thawed())
 	stored := openStore(node.Home)
 	frozenAt := stored.LatestCertificate().Outcome.Time
 	w.check(stored.Close())

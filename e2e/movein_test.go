@@ -91,3 +91,58 @@ func TestLong_AMoveThatIsKilledAgainAndAgainIsFinishedEvenWithoutItsFolder(t *te
 	w.equal("the first credit", w.do("balance STEWARD --account 10000119").Balance, members/2*100)
 	w.equal("what the cooperative holds", w.do("balance STEWARD --account 10000022").Balance, 0)
 }
+
+func TestAListWithNoOldNumbersBringsItsBalancesOnce(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.write("members.csv", "name,balance,limit\nAda,5,9\nBen,-5,9\n")
+	w.do("account import STEWARD members.csv")
+	w.refused("already_imported", "account import STEWARD members.csv --namesakes --out elsewhere --ref again")
+	for _, rows := range []string{"Ben,-5,9\nAda,5,9\n", "Ms Ada,6,9\nMr Ben,-6,9\n"} {
+		w.write("changed.csv", "name,balance,limit\n"+rows)
+		w.says(w.refused("already_imported", "account import STEWARD changed.csv --namesakes").Message, "--ref NAME")
+	}
+	w.write("ferry.csv", "name,balance,limit\nCy,2,9\nDi,-2,9\n")
+	w.do("account import STEWARD ferry.csv --ref Ferry")
+	w.says(w.text("account import STEWARD ferry.csv"), "Imported 2 accounts") // its folder has the reference
+	w.refused("already_imported", "account import STEWARD changed.csv --ref FERRY")
+	w.equal("accounts", w.do("overview STEWARD").Accounts, 4)
+}
+
+func TestLong_AMoveThatCannotBeFinishedIsUndone(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.refused("not_waiting", "account undo-import STEWARD")
+	const members, debtor, creditor = 30_000, "10000119", "10000216"
+	var file strings.Builder
+	file.WriteString("member_no,name,balance,limit\n")
+	for i := range members {
+		fmt.Fprintf(&file, "%d,Member %d,%d,100\n", i, i, i%2*140-70)
+	}
+	w.write("members.csv", file.String())
+	run := w.command("account import STEWARD members.csv")
+	w.check(run.Start())
+	w.eventually("more than two blocks can close", func() bool { return w.do("overview STEWARD").Accounts.(float64) > 9000 })
+	w.check(run.Process.Kill())
+	run.Wait()
+	w.says(w.text("overview STEWARD"), "account undo-import")
+
+	w.do("account invite STEWARD --account %s --new invitation", debtor)
+	w.do("account accept CHARTER --device phone --new own.key invitation")
+	w.do("sync --device phone --want 30")
+	w.do("pay --device phone %s 30", creditor)
+	w.write("members.csv", "member_no,name,balance,limit\n0,Member 0,-60,100\n1,Member 1,60,100\n")
+	w.says(w.refused("already_imported", "account import STEWARD members.csv --ref mended").Message, "undo-import")
+	w.do("account undo-import STEWARD")
+	w.equal("what the cooperative holds", w.do("balance STEWARD --account 10000022").Balance, 0)
+	w.try("sync --device phone") // It is told that its account is closed.
+	w.equal("a payment from before", w.do("balance STEWARD --account %s", debtor).Balance, -30_00)
+
+	w.says(w.refused("already_imported", "account import STEWARD members.csv").Message, "was undone")
+	w.says(w.text("account import STEWARD members.csv --ref mended"), "60.00 above zero")
+	w.do("export STEWARD books.journal")
+	w.says(w.read("books.journal"), " opening_undone ")
+	w.do("verify CHARTER books.journal")
+	w.Kill()
+	audit, err := w.program("tallyline-node audit --dir %s", w.Nodes[0].Dir).Output()
+	w.check(err)
+	w.says(string(audit), `"opening_debts":6000,`, `"opening_credits":6000`)
+}

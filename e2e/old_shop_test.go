@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -29,6 +30,7 @@ import (
 var (
 	shopSales  = flag.Int("shop-sales", 10, "the old shop's sales a day")
 	shopTimed  = flag.Int("shop-timed", 40, "how many sales to time with one caller; 16 callers make four times as many")
+	shopRounds = flag.Int("shop-rounds", 1, "how often to time each shop, in turn")
 	shopReport = flag.String("shop-report", "", "write the old shop's figures to this `file`")
 )
 
@@ -39,13 +41,18 @@ func TestLong_ANewShopAndAYearOldOneHearOfEverySale(t *testing.T) {
 	defer transport.Close()
 	m := &market{world: w, nodes: client.New(roster, transport, client.Options{}), count: *shopTimed}
 	m.openCustomers(m.count / 4)
-	report := map[string]map[string]float64{}
-	for _, age := range []string{"new", "old"} {
-		w.work = t.TempDir()
-		if w.member("shop", "0", "till"); age == "old" {
-			ageShop(w, fixture.Must(device.Open(folder.Open(w.path("till")), device.Config{Roster: roster})))
+	shops := map[string]string{"new": t.TempDir(), "old": t.TempDir()}
+	for _, w.work = range shops {
+		w.member("shop", "0", "till")
+	}
+	w.work = shops["old"]
+	ageShop(w, fixture.Must(device.Open(folder.Open(w.path("till")), device.Config{Roster: roster})))
+	report := map[string]map[string][]float64{"new": {}, "old": {}}
+	for _, age := range slices.Repeat([]string{"new", "old"}, *shopRounds) {
+		w.work = shops[age]
+		for name, figure := range m.timeShop() {
+			report[age][name] = append(report[age][name], math.Round(figure))
 		}
-		report[age] = m.timeShop()
 	}
 	figures := fixture.Must(json.MarshalIndent(report, "", "  "))
 	if t.Logf("%s", figures); *shopReport != "" {

@@ -108,7 +108,7 @@ func (w *world) awaitAllVoting() {
 	w.Helper()
 	w.eventually("all nodes to vote", func() bool {
 		var r operatorReply
-		out, _ := w.program("tallyline-node status --charter charter.json").Output()
+		out, _ := w.program("tallyline-node status --charter %s", w.CharterFile()).Output()
 		return json.Unmarshal(out, &r) == nil && r.Voting == len(w.Nodes)
 	})
 }

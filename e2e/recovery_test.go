@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/app/cli"
@@ -117,6 +119,7 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 	w.do("sync --device mill")
 	w.payMoreOftenThanItRemembers("mill", shop)
 	w.do("sync --device mill")
+	w.forgetConfirmed("mill")
 	onLostGrant := w.do("pay --device mill %s 8", shop).Receipt
 	w.do("pay --device ada %s 2", shop)
 
@@ -196,6 +199,16 @@ func (w *world) payMoreOftenThanItRemembers(dir, payee string) {
 		_, err = d.Pay(device.Bill{To: to, Amount: 1})
 		w.check(err)
 	}
+}
+
+// forgetConfirmed stands in for a sync a minute later, after which a device drops its older entries.
+func (w *world) forgetConfirmed(dir string) {
+	d, err := device.Open(folder.Open(w.path(dir)), device.Config{Roster: w.Roster, Light: true})
+	w.check(err)
+	transport := dial.New(dial.Options{})
+	defer transport.Close()
+	_, err = client.New(w.Roster, transport, client.Options{}).Sync(w.Context(), d, 0)
+	w.check(err)
 }
 
 // Ada joins after a loss is accepted, and the stewards draft an order for her, and another with no network. All the nodes then

@@ -15,16 +15,20 @@ const firstRelease = "ded9d1a5"
 
 // withFirstRelease returns the same world with the tallyline of release 1.0.0, built from the repository's history.
 func (w *world) withFirstRelease() *world {
+	return &world{T: w.T, Committee: w.Committee, work: w.work, cli: w.buildFirstRelease("tallyline")}
+}
+
+func (w *world) buildFirstRelease(program string) (path string) {
 	dir := w.TempDir()
 	if exec.Command(testbin.Need(w, "git"), "-C", "..", "archive", "-o", filepath.Join(dir, "source.tar"), firstRelease).Run() != nil {
 		w.Skipf("this copy of the repository lacks commit %s", firstRelease)
 	}
-	build := exec.Command("sh", "-c", "tar xf source.tar && go build -trimpath -buildvcs=false ./cmd/tallyline")
+	build := exec.Command("sh", "-c", "tar xf source.tar && go build -trimpath -buildvcs=false ./cmd/"+program)
 	build.Dir = dir
 	if out, err := build.CombinedOutput(); err != nil {
 		w.Fatalf("building release 1.0.0: %v\n%s", err, out)
 	}
-	return &world{T: w.T, Committee: w.Committee, work: w.work, cli: filepath.Join(dir, "tallyline")}
+	return filepath.Join(dir, program)
 }
 
 func TestLong_ATillOfTheFirstReleaseKeepsAndSettlesTodaysReceipts(t *testing.T) {

@@ -142,6 +142,51 @@ func TestATillTakesOnlyItsOwnCursors(t *testing.T) {
 	require.Empty(t, tills[1].ask(after+cursors[1], "").Events)
 }
 
+func TestAShopsBillsCarryItsNameOnceThatIsCorrected(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shpo", "0", "till")
+	w.member("farm", "100", "phone")
+	s, cursor := w.service(""), ""
+	sell := func(id string) {
+		w.do("pay --device phone %s", s.ask("POST /v1/bills", `{"id": %q, "amount": 100}`, id).Link)
+		s.hears(&cursor, 1)
+	}
+	sell("a")
+	w.do("account rename STEWARD %s Shop", shop)
+	sell("b") // whose news brings the new name
+	sell("c") // whose news comes after the service has acted on that
+	w.says(w.text("pay --device phone %s", s.ask("POST /v1/bills", `{"id": "d", "amount": 100}`).Link), "(Shop)")
+}
+
+func TestAShopThatLosesItsTableMissesNoPaymentAndCountsNoneTwice(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "0", "till")
+	w.member("farm", "100", "phone")
+	s, cursor := w.service(""), ""
+	pay := func(bill served) {
+		w.do("pay --device phone %s", bill.Link)
+		w.do("sync --device phone")
+	}
+	pay(s.ask("POST /v1/bills", `{"id": "a", "amount": 100}`))
+	late := s.ask("POST /v1/bills", `{"id": "b", "amount": 200}`)
+	s.hears(&cursor, 1)
+	first := s.ask("GET /v1/events", "").Events[0]
+	s.kill()
+	w.check(os.Remove(w.path("till/sales.db")))
+	pay(late)
+	w.do("sync --device till")
+
+	s = w.service("")
+	var news []string
+	for _, e := range s.ask("GET /v1/events?after="+cursor, "").Events {
+		if e.ID != first.ID {
+			news = append(news, e.Type)
+		}
+	}
+	w.equal("what is new", news, []string{"events.lost", "bill.confirmed"})
+	w.equal("a paid order that is billed again", s.ask("POST /v1/bills", `{"id": "a", "amount": 100}`).State, "confirmed")
+}
+
 func TestWebhooksAreSentUntilTheyAreTakenAndInOrder(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")
@@ -263,7 +308,8 @@ func TestTheExampleShopPacksWhatIsPaid(t *testing.T) {
 	port, release, err := local.ReservePorts()
 	w.check(err)
 	t.Cleanup(release)
-	s := w.service(fmt.Sprintf("--webhook http://127.0.0.1:%d/hooks --webhook-secret-file secret", port))
+	flags := fmt.Sprintf("--webhook http://127.0.0.1:%d/hooks --webhook-secret-file secret", port)
+	s := w.service(flags)
 	program := exec.Command(node, path.Join(fixture.Must(os.Getwd()), "../examples/shop/shop.mjs"))
 	program.Dir, program.Env = w.work, []string{fmt.Sprint("PORT=", port), "TALLYLINE=" + s.url}
 	shop := w.startReady(program)
@@ -281,10 +327,11 @@ func TestTheExampleShopPacksWhatIsPaid(t *testing.T) {
 		w.says(picture, "PNG")
 		require.NoFileExists(t, w.path(slip))
 
-		paid := w.do("pay --device phone %s", html.UnescapeString(regexp.MustCompile(`href="(http[^"]*)"`).FindStringSubmatch(page)[1]))
+		link := html.UnescapeString(regexp.MustCompile(`href="(http[^"]*)"`).FindStringSubmatch(page)[1])
 		if hasSignal {
-			w.do("sync --device phone")
-		} else {
+			w.do("pay --device phone %s", link)
+		} else { // a plain request is paid with no network
+			paid := w.do("pay --device phone %s", s.ask("GET /v1/bills/"+path.Base(order), "").Request)
 			open(http.PostForm(order, url.Values{"receipt": {paid.Receipt}}))
 		}
 		w.eventually("the slip", func() bool { text, _ := os.ReadFile(w.path(slip)); return strings.Contains(string(text), item) })
@@ -292,4 +339,15 @@ func TestTheExampleShopPacksWhatIsPaid(t *testing.T) {
 		w.says(page, "Paid. Thank you!")
 	}
 	w.equal("the shop's balance", w.balance("shop").Balance, 12_50)
+
+	order, _ := open(http.PostForm(shop+"orders", url.Values{"item": {"Honey"}}))
+	lost := s.ask("GET /v1/bills/"+path.Base(order), "")
+	s.kill()
+	w.check(os.Remove(w.path("till/sales.db")))
+	w.service(flags)
+	w.do("pay --device phone %s", lost.Link)
+	w.eventually("a slip for the order whose table was lost", func() bool {
+		text, _ := os.ReadFile(w.path("slips/" + path.Base(order) + ".txt"))
+		return strings.Contains(string(text), "Honey")
+	})
 }

@@ -195,7 +195,7 @@ func (u upgrade) archivesReplay() {
 	port, release, err := local.ReservePorts()
 	u.check(err)
 	defer release()
-	(&world{T: u.T, work: u.TempDir(), cli: u.newer.cli}).runFrozen(u.newNode, port)
+	(&world{T: u.T, work: u.TempDir(), cli: u.newer.cli}).runFrozen(version1, u.newNode, port)
 }
 
 // A load is a ring of devices of this build. Each pays the next by receipt and syncs, without a pause.

@@ -4,6 +4,8 @@ Why Tallyline is built as it is. Each page has a problem, the options with their
 wrong on the way. Its figures belong to the commit and the machine that it names, so use them to compare options.
 **No page here is a rule in force:** [the documents](../README.md#read-on) describe the system as it is now.
 
+Language models did all of this work. Each *tester*, *reviewer*, *finder* or *second reader* on these pages is a model, and not a person.
+
 Older pages keep the names of their time. The consensus package was `internal/order`, and its work *ordering*; the lab was in `internal/lab`.
 A *window* is now the block log, a *term* a session, a *mark* a short hash, and a device's *claim* its demand. [The glossary](../docs/glossary.md) has today's words.
 
@@ -35,7 +37,6 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | Page | The choice |
 |---|---|
 | [One signature for a log](one-signature-log.md) | Sign the head of a hash chain, and not each spend. |
-| [The index by payee](index-by-payee.md) | Sort each spend under its payee, a generation at a time, and keep no cache. It replaces the design above. |
 | [The device's clock](device-clock.md) | A grant's age is the least that the clock's readings allow, so putting it right costs nothing. |
 | [How a sync travels](transport.md) | HTTPS over TCP, and nothing else. QUIC halved the wait of the Go client, but let a stranger kill a node, and did nothing for the wallet. |
 | [Hedging](hedging.md) | Race connections, and upload to the first node that shakes hands. Copies go only to nodes that have room. |
@@ -83,7 +84,12 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Refills really go first](refills-first.md) | Only commands may slow the door, since a node cannot tell what a caller in the kernel's queue wants. |
 | [Waiting out a rush](lobby.md) | A payee keeps its connection, and its node wakes it. What a seat costs, and how the first version collapsed. |
 | [Waiting by notices, and not by timers](notices.md) | A device waits for as long as f+1 nodes sign that it should, so a long line adds no work. |
+| [The burst's last receipt](the-last-receipt.md) | Payees read during a long rush, and take their fates before their news. The node forecasts the end. |
+| [The full size](full-size.md) | On separate machines: the whole federation, which misses its targets, the whole burst in one second, and a process for each of 200,000 devices. |
+| [Storms of connections](storms.md) | How the whole federation collapsed twice. The slower the nodes are, the fewer connections a device now makes. |
+| [A second opinion](a-second-opinion.md) | A waiting payee moves to another node, or reads, so that a liar delays its news by 110 s at most. |
 | [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |
+| [Waiting less for liars](known-liars.md) | Catch a flood before it is in a block, wait for nothing from a known liar, and answer a sync's copy from memory. |
 | [A node's CPU](a-nodes-cpu.md) | Serve calls without `http.Server`, keep tables for the nodes' keys, and write the index in the order of memory. Browsers keep the hybrid key exchange. |
 | [The size of the node](binary-size.md) | One build tag and stripping take it from 80 MB to 46. The unused network stack is only 4 of them, and stays. |
 | [A release that anyone can rebuild](release.md) | A Go program writes the archives, and no tag, path or date gets into them. |
@@ -101,7 +107,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |
 | [The index by payee](index-by-payee.md) | Sort each spend under its payee, a generation at a time, and keep no cache. It replaces the design above. |
-| [Growth](growth.md) | Nothing more is pruned: a year of everyday trade projects to 50 GB. |
+| [Growth](growth.md) | Nothing more is pruned: a year of everyday trade projects to about 70 GB. |
 | [Founding](founding.md) | Paste the cards, and let one script and `join` do an operator's part: 31 commands where there were 73. |
 
 ## Finding out
@@ -125,9 +131,11 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
 | [Stories](stories.md) | Draw whole stories of devices and their members from a seed, and judge each step by a naive model. |
 | [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it; liars that forge votes. |
+| [The last trials](the-last-trials.md) | Soaks, markets, planted bugs and fuzzers on version 2, and why a deserted round cannot halt a committee. |
 | [Tests that a newcomer can run](quick-tests.md) | Long tests have a prefix and a target of their own, so two cores run the rest in seven minutes. |
 | [Planting bugs](mutation-testing.md) | Compile every small bug into one binary, and read each that the tests miss. |
 | [Frozen data, and a second binary](frozen-data.md) | Keep old folders and list the constants, since an archive cannot show a raised bound. Test upgrades with a patch. |
+| [The upgrade, with browser wallets](upgrading-wallets.md) | The release's own committee and wallets move to this build under load, in Chromium. |
 | [Liars and abuse](liars.md) | A liar is the real node with parts swapped, and a twin that shares its key. |
 | [Callers with no key](callers-with-no-key.md) | A full node takes places and memory back from whoever has stalled, and then from crowded networks. |
 | [The stewards' inbox](inbox.md) | The ledger gathers signatures and notes results, but an order is still submitted as before. |
@@ -136,8 +144,13 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [The review of the table of sales](review-of-the-table-of-sales.md) | What a second reader found in the migration, the names of payments and damaged files. |
+| [The review of screens, files and tills](review-of-screens-and-tills.md) | What a second reader found in long names, spreadsheets, the upgrade and a month-old till. |
 | [The review of what businesses use](review-of-business.md) | What a second reader found in batches, bills, the service and moving in, and what is still open. |
+| [The review of the restart](review-of-the-restart.md) | What a second reader found in recoveries and mirrors, and which disasters it tried. |
+| [The review of the old ledger](review-of-the-old-ledger.md) | What a second reader found in snapshots, restoring and the audit of a period, and what held. |
+| [The review of the sync](review-of-the-sync.md) | What a second reader found in the long rests and the marks for liars, and what held. |
+| [The checks, commit by commit](checks-by-commit.md) | What ran on each commit before the first release, and what it found. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
 | [Earlier bugs](bugs.md) | What the tests found, how, and the fix. |
-| [Numbered bugs](bugs) | A page for each later one: its cause, its fix, its tests and its cost. The README lists [the open ones](../README.md#known-issues). |
+| [Numbered bugs](bugs) | A page for each later one: its cause, its fix, its tests and its cost. The manual lists [the open ones](../docs/limits.md). |

@@ -78,3 +78,29 @@ The padded chain made a test of allocations fail under the race detector, which 
 
 A small sync now has no cost that is over a fifth of the whole. A fifth is arithmetic on Curve25519, and nearly a quarter is system calls. Two thirds of a handshake is key exchange and signing inside `crypto/tls`, which takes no other implementation.
 The estimated roofline of 110 µs had no browser's handshake and no read in it. To come near 0.4, a sync would need fewer signatures (it has one of the device's on all seven nodes, and one query, three answers and two checks of those), or no handshake of its own.
+
+## A second pass, for the returns after a rush
+
+In the whole burst at d2daf9ed, a return cost the nodes 5.0 ms by profile. Its three look-ups took 2.4 ms, collecting their garbage 0.7, and handshakes 0.3. A look-up left some 120 KB of garbage, by our count from the code.
+
+These changes were **not timed one by one**. The table gives the share of a node's time that each was aimed at, in that profile.
+
+| Change | Aimed at |
+|---|---|
+| An answer is made in memory that is used again, and a node that only signs it keeps no body | most of 14% |
+| The index says which receipts are confirmed, where it knows, and the ledger is asked about the rest | 3.5% |
+| The tables of the latest generations stay in memory | 3.6% |
+| A payer's name needs no row of its account | 2% |
+| The account's own runs are read without copying, and the latest come from the index's memory | 4.6% |
+| The uplink is probed only while its spare rate is in use; a short request for a signature has no goroutine | not seen apart |
+| Huge pages for a heap of over 128 MiB | every miss of the cache |
+
+We had twice dismissed huge pages. This time we checked that the kernel gave them. In two pairs of runs over 1 GiB, a miss took 530 and 589 ns without them, and 323 and 306 with them. Overlapped misses took 31 and 34 ns against 14 and 15.
+
+Together they gained less than those shares suggest. [Against the reference](baseline.md#against-the-reference), a small sync fell from 0.68 to 0.63, and `all-at-once` stayed at 0.257, which still misses 0.25.
+Those runs also have the changes to when devices read, and we did not separate the two. In the whole burst a node's CPU fell from 971 to 938 s, while devices came back 711,000 times in place of 206,000.
+
+That run sent 49 KB between all nodes for each device, returns included. Spread over the burst's ten minutes, that is 19 Mbit/s of each node's line, where release 1.0.0 took about 40.
+
+Three things were left. A block still takes four or five fsyncs: signing an outcome on the block log's word alone would make three, but a recovery counts on every confirmed block being in 2f+1 archives.
+An update's account is still JSON, which costs a node 1% and the lab under 4%. And a receipt that is [over a million postings old](index-by-payee.md#wrong-guesses-and-what-is-left) still costs two seeks.

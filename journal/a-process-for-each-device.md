@@ -72,3 +72,5 @@ So one more run timed the parts that grow. It had the whole population, with the
 We tried once, at a74749e, and the machines could not be had. The plan is seven 8-core nodes in three sites, an 8-core desk and 992 one-core shards, with the commands of the rehearsal.
 Two nodes lose power four minutes into the burst, for a minute. By the timings above it takes about half an hour, a third of it waiting for the machines to start.
 The narrowest margin is the two minutes allowed for receipts to settle: runs with no power cut took 105 s.
+
+All 200,000 processes have since [run on 50 larger machines](full-size.md#a-process-for-each-of-200000-devices).

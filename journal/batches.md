@@ -19,10 +19,28 @@ Rows that are the same are each paid. Refusing them would stop two equal tips, s
 | 20,000 | 132 ms | 130 ms | 1.97 s |
 | 1,000,000 | refused in 0.27 s | | |
 
-Those are single runs at 655ace47, with seven nodes on the same three cores of a busy machine.
+Those are single runs at 655ace47, with seven nodes on the same three cores of a busy machine. At a96ddb8f, the three batches took 11, 16 and 107 ms, and their syncs 74 ms, 108 ms and 1.17 s.
 
 We tried 62 rewritings of one file, as spreadsheets and people make them. None was misread. Nineteen were refused with their cause, among them `1.41250E+03`, `$1412.50` and a row of totals.
-One mistake cannot be seen: under `account,amount,ref`, the hand-typed row `10000119,12,50` is a good row that pays 12.00.
+
+A name is compared without its case, since whoever types `W03` for `w03` means the same wages. The device does that, and not the command, so that the shop's service agrees with it.
+Two ids of a shop that differ only in case thus fail with `name_used`, or count as a repeat if payee, amount and ref are all the same.
+
+## A comma inside an amount
+
+We had thought that the row `10000119,12,50` could not be told from a good one, and let it pay 12.00. It can still be refused ([1562](bugs/1562-a-comma-cut-an-amount-in-two.md)).
+
+| Option | Verdict |
+|---|---|
+| Refuse any two cells that could be one amount | It would refuse most imports with whole numbers, such as a limit of 500 before a balance of 120. |
+| Judge by the file's other rows | Other rows with numbers for refs prove nothing about this one. |
+| **Refuse them, unless the next column is known to hold such numbers** | Chosen. A batch has no such column, so the honest row `10000119,40,101` must say `40.00`. |
+
+An import still believes a number in its column of balances, since a stray one spoils their sum, and a whole number as a limit or an old number. So under `name,limit,member_no`, the row `Ada,1,250` is member 250 with a limit of 1.00.
+A file of limits believes the amount that a report puts after the limit.
+
+A review found that this refuses payrolls as a spreadsheet saves them, with whole wages before a column of hours, and that the advice was no help there: a spreadsheet turns a typed `380.00` back into `380`. The refusal now names the column to save with two decimals.
+It also believes `0,500` and `2027,500`, which nobody writes for one amount. `380,40` is still refused, since the same bytes could mean 380.40.
 
 ## The wallet's question
 

@@ -11,7 +11,17 @@ We first meant to fold a sum into the bill when its rows were dropped. That woul
 
 **A wrong guess:** that reviewing bills at the end of each transaction was enough. A payment older than the window is listed and dropped in one transaction, so its bill never saw it. A transcript found that, and bills are now reviewed before the table is tidied.
 
-After an accepted loss, a payment that lies beyond the window is not fetched again, and its bill stays `confirmed`. That is wrong only if the lost blocks were older than a grant's lifetime.
+## A bill's state
+
+The state was first computed from the state before, which gave [wrong answers](bugs/1583-a-bill-stays-confirmed.md) three times. It is now a function of the payments. Once as much as was asked has been paid back, a payment that is wholly refunded counts for nothing.
+
+**A wrong guess:** that amounts alone would do. For a bill of 9.00, "pay 5.00, refund it, pay 4.00" must be `partial`, and "pay 5.00, pay 4.00, refund 5.00" is a discount. The payers' dates cannot order those, so each payment keeps one more fact: how much of it was refunded while the bill was unpaid.
+
+| An old bill after an accepted loss | Verdict |
+|---|---|
+| Presume that a payment beyond the window survived | It was the bug. |
+| Trust a payment below the recovery's height | Not built. Nodes that were rolled back may have used a height twice. |
+| Fetch the statement back to the first bill | **Chosen.** It has not been timed on a year's bills. |
 
 ## The link
 
@@ -25,4 +35,6 @@ The charter does not have the wallet's address, and adding it would change the l
 
 Mail cuts long lines. A request that is cut before its reference is still valid, as a standing one, and its payment would belong to no bill. So a link must end in `&afar=1`.
 
-That option also lifts the rule about old requests, but only for a device that would know of an earlier payment: one that has just synced, or is its account's only one.
+That option also has the payer ask the committee whether the bill is paid. It once [guessed](bugs/1585-two-devices-pay-one-link.md) from its last sync.
+A whole sync would have been simpler, but would miss a payment beyond the window, and would take `bills_paid` from the next `sync`. So the device reads back to the bill's date, and keeps only that bill's lines.
+Two devices that ask in the same moment can still both pay. Only a rule in the ledger could stop that, and it would refuse a payment that was saved with no signal.

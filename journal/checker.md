@@ -3,7 +3,7 @@
 ## The problem
 
 A check that shares code with the ledger shares its mistakes. So the checker was written from the
-promises and the public formats alone, by someone who had not read the ledger, the node, the store,
+promises and the public formats alone, by a model that had not read the ledger, the node, the store,
 the device or the client. It also has to hold the limit *at every instant*, for 900,000 devices on up
 to 1,000 machines whose clocks disagree, from a record small enough to carry home.
 

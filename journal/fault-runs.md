@@ -9,7 +9,7 @@ With fewer, syncs waited for the fault to end, and then up to 5 s more. [Liars o
 
 ## The check of 5bcc30f
 
-All of this section ran on 5bcc30f, after the last fix of that time, with seeds that had not been used before, and was run by someone who
+All of this section ran on 5bcc30f, after the last fix of that time, with seeds that had not been used before, and was run by a model that
 wrote none of the system. Nothing failed, and nothing was run twice. The other sections name their own commits.
 
 **On separate machines**, set up as in the next section. Each run is a minute of load, with its faults one after another. A power
@@ -42,14 +42,14 @@ now [kept as pending](receipt-fates.md).
 
 ## The check of 4fe5853
 
-Someone who wrote none of the system recorded what real clients sent and got back while nodes failed, and judged the record with 25 checks of their own. There were two seeds, each run once,
+A model that wrote none of the system recorded what real clients sent and got back while nodes failed, and judged the record with 25 checks of their own. There were two seeds, each run once,
 with 14 faults and about 20,000 commands each. Seed 562084 passed all 25. **Seed 489384 failed one clause of one check:** two `device add --replace` commands timed out
 while the committee was confirming blocks. Each device was enrolled exactly once, so no promise was broken. The checker's own proxy was starved of CPU at the time, which is the
 likely cause, but that was not shown, and the run stands as failed.
 
 ## The check of 402feeb
 
-Two people who saw the documents and no code wrote a client, a recorder and 46 checks. [Their own runs](reviews.md) failed on defects in repeating a steward's command, which were then fixed.
+Two models that saw the documents and no code wrote a client, a recorder and 46 checks. [Their own runs](reviews.md) failed on defects in repeating a steward's command, which were then fixed.
 Their programs ran unchanged after the last fix, with seeds 8841203 and 8849551, once each, and **every check held**. So it did at 8c26eee, with seeds 7310541 and 7319877.
 
 In each run 113 devices pay and sync on one machine while up to all seven nodes are killed, paused or parted, two lose their disks and lie to clients, and the stewards, the committee and the secret are changed.
@@ -156,3 +156,12 @@ In another run, seven nodes 80 ms apart were restarted in turn during 333 syncs 
 - Half-written disk sectors in a real power cut. These machines drop whole 4 KiB blocks; torn and flipped
   bytes come only from the lab and the store's own tests.
 - Faults that last longer than a minute, on separate machines.
+
+## The longest waits
+
+| Fault | Longest wait |
+|---|---|
+| Up to two nodes lose power, freeze, are cut off or are destroyed | 2 s |
+| Three nodes or all seven do so, for 5 s | 11 s |
+| All seven lose power for 5 s, on 20 Mbit/s lines | 14 s |
+| All seven lose power for 3 s, on 50 Mbit/s lines, while two Byzantine nodes flood them | 28 s |

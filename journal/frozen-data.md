@@ -49,3 +49,9 @@ Seven nodes are upgraded one at a time while twelve devices of the old build pay
 1,800 syncs each, none failed, and the longest took 1.1, 1.7 and 2.0 s. This load is light: it shows that nothing breaks, and says nothing of speed.
 
 The test fails if the patch leaves the rule, the order or the entry ungated, if nodes claim rules that they lack, if an old node runs on, or if an old till takes the new entry for good.
+
+## Version 2
+
+`version2/` was made by 7ca3bea4 with the same story, which by then had moving in and its undoing, packed syncs and the other new orders. The same three tests run on each version.
+A later change of a checkpoint's or an index's format fails them until the version's line in the test says that the format is old. That is meant, since such a change costs every operator a replay.
+No till or browser's wallet of version 2 is frozen yet. Its `device/` has a `sales.db`, with only two receipts.

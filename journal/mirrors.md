@@ -39,3 +39,14 @@ Backups from before a mirror was let in do not name it, and a review recovered f
 An accepted loss is now refused until a node names a mirror, or the stewards say that they have none. We weighed naming mirrors in the bylaws, but an old backup would lack that handover too.
 
 The test of that disaster first used devices that keep no confirmed entry, and they were `stranded`. Even a second's loss is mended only by the payers, from the last 100 or 200 entries that real devices keep.
+
+## The lag, as last measured
+
+`bench/mirror-lag.py` ran on four busy cores. Each row is the worse half of its run.
+
+| Syncs offered a second | Median | p99 | Most | The mirror's CPU and memory |
+|---|---|---|---|---|
+| 60, the worse of two runs | 0.17 s | 0.63 s | 0.74 s | 3.4 s and 70 MiB, for 44 MiB of blocks |
+| 200, one run | 0.53 s | 1.17 s | 1.34 s | 4.3 s and 87 MiB, for 145 MiB |
+
+An empty mirror fetched those 145 MiB from five nodes in 15 s, which is their allowance.

@@ -31,6 +31,36 @@ A list with old numbers now reads all accounts, however short it is.
 
 The search for namesakes had the nodes walk every account for each 2,000 names, and on a second run for each 400. A long file now reads all the names once.
 
+## One list under each reference
+
+Balances came twice in four ways: with titles before the names, with zeros dropped from the numbers, with two imports at once, and with no old numbers at all ([1560](bugs/1560-a-changed-list-brought-its-balances-twice.md)).
+Each fix had guessed better from the rows whether a list was new. That design is at d2daf9ed. Only the last of these options was built.
+
+| Option | Why not |
+|---|---|
+| Hash the rows in any order | One mended name still makes a new list. |
+| Demand an old number on every row | Some books have none. Their steward would number the rows, and number them otherwise the second time. |
+| Take balances once in a ledger's life | A neighbouring cooperative could never join. |
+| **Take one list under each reference, and only the first with none** | A second list that is plainly new also needs `--ref`. |
+
+It is the rule that `levy charge` and `pay --id` follow: the caller says what is the same. A steward who gives a changed copy a new reference still brings it again, unless it has old numbers, but the order then says that it comes on top of earlier books.
+Our first draft left the empty reference free if the first list had named one, so forgetting the flag would have doubled the balances. Any first list now uses it up.
+The ledger also takes only one list at a time, which removed its list of arrivals.
+
+## Undoing a move
+
+Until the last part is in, the reserve holds every debt and has paid no credit, so it can always give the debts back ([1561](bugs/1561-nothing-undid-an-unfinished-move.md)).
+
+| Option | Why not |
+|---|---|
+| Open no account until every part is in | An undo would only forget them. But the ledger would hold each row twice, and a part's answer could not give its accounts' numbers. |
+| Let a mended list take over the accounts that are open | It must guess again which rows are the same members. |
+| Leave the accounts open, at zero | The next import would give each member a second credit limit. |
+| **Give back the debts, close the accounts, and free their old numbers** | The closed accounts keep their numbers for good, and any payments or monthly dues from meanwhile. |
+
+The reference stays used, so a part that a liar held back cannot begin the move again. The order names no books, but is superseded if a move begins after it was drafted.
+A block closes 4,096 accounts. The command keeps blocks coming, and so does the next import. After an undo in the console, an idle committee closes them only at its heartbeat.
+
 ## Figures
 
 Seven nodes and the importer shared three cores, on a machine whose load was 90 to 125. Each is one run.
@@ -46,10 +76,14 @@ Seven nodes and the importer shared three cores, on a machine whose load was 90 
 | finding one of them by old number | 0.2 s |
 | exporting those books, verifying the export, and auditing a node | 4.7 s, 1.7 s, 1.8 s |
 
+At a96ddb8f the ledger checks old numbers. These are single runs on three cores too, at a load of about 80.
+
+| | Time |
+|---|---|
+| 300,000 with old numbers and invitations | 37 s |
+| refusing them sorted otherwise, with no numbers | 2.0 s |
+| undoing another move, which was killed at 272,400 accounts | 3.9 s |
+| those 300,000 again, beside 572,400 accounts | 44 s |
+| 10 more with old numbers, for which it reads all 872,400 accounts | 6.3 s |
+
 We saved one small file in 64 ways that people and spreadsheets do. None was misread. A balance written as `1.25050E+03` is refused, since a spreadsheet that writes that may have rounded it.
-
-## What is left
-
-A move that nobody finishes keeps its debts in and its credits unpaid, and no order undoes it. It takes the same file to finish, and until then no other import can bring old numbers.
-The ledger sees one part at a time. If a number in a later part is taken between the importer's last check and its first part, the move can never be finished. An order that undoes a move would mend both.
-Two files with no old numbers, which differ in any row, are two moves to the ledger. Only the warning about namesakes stops the second.

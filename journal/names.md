@@ -60,6 +60,32 @@ A number's check digits catch a slip, but not a wrong number on a forged bill. T
 At 28 a day, trying one name against 300,000 numbers takes one account 29 years. A check took 0.03 s from the command line, on loopback with 300,000 accounts. Paying 0.01 to a number already tells its name, but the payee sees that.
 Banks also answer "close match" and show the true name. We do not, since that turns a common first name into a way of reading names. One word of several is no match, for the same reason.
 
+## Names that payments tell
+
+Release 1.0.0 said that paying an account tells its name, and a loop of 0.01 payments could already buy a directory. A batch made that quick, and the quota on checks made it matter ([1563](bugs/1563-tiny-payments-bought-a-directory.md)). Only the last option was built.
+
+| Option | Against |
+|---|---|
+| Hide the names of a batch's payees in the device | A loop, or another client, gets round it. |
+| Name only those who have paid the account | A member's second device, and the bookkeeper, would see no payee's name. |
+| Let no small payment tell a name | They would see none for a fare or a loaf. |
+| Count the names that each node tells | Several nodes must sign the same answer. |
+| Look up in the index how many payments came before each line | It adds reads of the disk to every update. |
+| **Count each account's small payments in the ledger** | It takes 24 bytes for each account, and one comparison for each spend. |
+
+The first design, at 3ce47679, gave 20 names a day for payments below 10.00, and hid the names of all earlier small payments after one too many. It took any member who had been some days without signal for a harvester ([1660](bugs/1660-a-member-without-signal-lost-payees-names.md)). Again only the last option was built.
+
+| Option | Against |
+|---|---|
+| Allow 500 at once, as many as a device may carry | Every account could buy 500 names for 5.00. |
+| Let large payments earn names for small ones | Two members could pass the same money to and fro. |
+| Spare a payment whose reference names one of the payee's devices | Devices' numbers can be guessed, and the answer would tell whose each is. A typed payment names none. |
+| **Count only payments below 1.00, and each payee once in a sync** | A name beyond the allowance costs 1.00, where it cost 10.00. |
+
+A credit limit of 500.00 thus buys 500 names, and all 300,000 cost 300,000.00. In release 1.0.0 they cost 3,000.00.
+The ledger remembers the first and the last height at which an account paid too many, and only payments below 1.00 between those tell no name. Two kinds of honest member can still meet that: one who pays a dividend of cents to many, and one who has over 20 payments below 1.00 confirmed singly in a day.
+Devices keep the names that they already have, and a request still carries its own. Both figures are guesses, and are not in the bylaws.
+
 ## The list
 
 It lists a barred or lost device only while that device's last grant could still pass. `BenchmarkStoppedSince` assumes that each of 900,000 devices is lost or

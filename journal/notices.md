@@ -1,5 +1,7 @@
 # Waiting by notices, and not by timers
 
+[The last receipt](the-last-receipt.md) and [storms of connections](storms.md) go on from here.
+
 ## The problem
 
 [The lobby](lobby.md) had several faults with one cause. A node's word that a device should go on waiting proved nothing, so each device protected itself from a liar with a timer.

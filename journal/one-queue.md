@@ -75,7 +75,7 @@ Single runs, on seven 8-core machines in three sites.
 
 ## What a review found
 
-Someone who had written none of this attacked it as a stranger and as one member, and proved one defect of the worst class and four lesser ones. None gave a wrong answer.
+A model that had written none of this attacked it as a stranger and as one member, and proved one defect of the worst class and four lesser ones. None gave a wrong answer.
 
 | Finding | Mended by |
 |---|---|

@@ -46,7 +46,7 @@ What went wrong on the way:
 
 ## A till after a year
 
-[The figures](../docs/performance.md#a-busy-till) come from `BenchmarkOldTill`. Release 1.0.0 took 63 s for a sale after a month, in an earlier program with the same trade and the same slowing.
+[The figures](../docs/performance.md#a-busy-till) come from `BenchmarkOldTill`. In its first year-long run, on a quieter machine, the old till took 0.35 s for a sale, 2.2 s to open, 0.86 s to sync and 0.30 s to search; the new one took 0.32, 2.1, 0.76 and 0.08. Release 1.0.0 took 63 s for a sale after a month, in an earlier program with the same trade and the same slowing.
 
 Signing and confirming seven million payments would take hours, so the year's payers are made up. Their requests, receipts, answers and lines go through the table as real ones do, but no signature is checked and the ledger never sees them. Every one is paid, whole and at once. The timed sales are real.
 The pages are then copied into the browser, so the figure for storage leaves out the overwritten pages that a browser has yet to tidy up.

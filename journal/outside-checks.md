@@ -44,12 +44,12 @@ The machine had 32 cores, and was busy with other work throughout.
 | 0a10139 | protocol 8300003 `restore_7`, 8300004 `snapshots_7_together`; each 12 and not doctored | Held, and each committee recovered. |
 | 0a10139 | commands 8300005 and 8300006, each 150 | Held, with 6,875 commands in all, of which 1,115 were killed. |
 
-Each seed of 15c3c7a and of 0a10139 was run once, by someone who wrote none of the system's code. None of those runs showed any of [the known issues](../README.md#known-issues), which stay open.
+Each seed of 15c3c7a and of 0a10139 was run once, by a model that wrote none of the system's code. None of those runs showed any of [the known issues](../docs/limits.md), which stay open.
 The runs of 0a10139 came after the fixes of [183](bugs/183-honest-nodes-resume-in-two-steps.md) and [395](bugs/395-a-smaller-honour-corrects-nothing.md), but do not try their cases: neither program gives an order to honour, or drafts any order in an epoch that is then lost.
 
 ## With honours, stolen invitations, thin lines and lost drafts
 
-These runs were by someone who wrote none of the system's code, at a load of 50 to 700. The first two used the checks as they were; the rest have the new cases, and a third program, `losses`.
+These runs were by a model that wrote none of the system's code, at a load of 50 to 700. The first two used the checks as they were; the rest have the new cases, and a third program, `losses`.
 
 | Commit | Program, seed and seconds | Result |
 |---|---|---|
@@ -93,7 +93,7 @@ That is the likely cause of the first result, but it is not shown, and the later
 
 ## The check of 2b2c00e
 
-Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 140 to 350.
+Each seed was run once, side by side, by a model that wrote none of the system's code, at a load of about 140 to 350.
 
 | Commit | Program, seed and seconds | Result |
 |---|---|---|
@@ -104,11 +104,11 @@ Each seed was run once, side by side, by someone who wrote none of the system's 
 | 2b2c00e | losses 8400033 | All six stories held. |
 | 2b2c00e | protocol 8400051 `wipe_3`, 8400052 `wipe_4`, 8400053 `lose_engine_7`, 8400054 `needless`, 8400055 `restore_7`, 8400056 `snapshots_7`, 8400057 `snapshots_7_together`; each 12 and not doctored | Held, and each committee recovered. |
 
-The client's fix of [646](bugs/646-an-offline-refusal-waits-two-seconds.md) came after that commit, so none of these runs had it. None showed any of [the known issues](../README.md#known-issues), which stay open.
+The client's fix of [646](bugs/646-an-offline-refusal-waits-two-seconds.md) came after that commit, so none of these runs had it. None showed any of [the known issues](../docs/limits.md), which stay open.
 
 ## The check of 7996ed3
 
-This commit has the fix of 646. Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 20 to 40.
+This commit has the fix of 646. Each seed was run once, side by side, by a model that wrote none of the system's code, at a load of about 20 to 40.
 
 | Commit | Program, seed and seconds | Result |
 |---|---|---|
@@ -120,7 +120,7 @@ This check was shorter than the one before: it had 6 of the 30 kinds of fault, a
 
 ## The check of c0fc6c1
 
-Each seed was run once, by someone who wrote none of the system's code, at a load of about 100 to 400. The checks gained the fault `order_floods`, three stories of losses, and `tills`.
+Each seed was run once, by a model that wrote none of the system's code, at a load of about 100 to 400. The checks gained the fault `order_floods`, three stories of losses, and `tills`.
 6ee040a has later fixes, those of 343, 489, 490, 619 and 672 among them.
 
 | Commit | Program, seed and seconds | Result |
@@ -157,7 +157,7 @@ So starving alone breaks `receipts_settle` as often as that run did, with no rec
 
 ## The check of bf5a946
 
-Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 60 to 310. The 31 kinds of fault were split between two runs with `--faults`, and both had `order_floods`.
+Each seed was run once, side by side, by a model that wrote none of the system's code, at a load of about 60 to 310. The 31 kinds of fault were split between two runs with `--faults`, and both had `order_floods`.
 
 | Commit | Program, seed and seconds | Result |
 |---|---|---|
@@ -168,7 +168,7 @@ Each seed was run once, side by side, by someone who wrote none of the system's 
 | bf5a946 | tills 8600007 | All eight stories held, `old_heights` among them. |
 | bf5a946 | protocol 8600011 `wipe_3`, 8600012 `wipe_4`, 8600013 `lose_engine_7`, 8600014 `needless`, 8600015 `restore_7`, 8600016 `snapshots_7`, 8600017 `snapshots_7_together`; each 12 and not doctored | Held. |
 
-None of these runs had what came after that commit: the change to which answers to an order are believed (fc1f800), the same change in the check's own client (be62e5a), and two changes for slow links between nodes (5e5c889 and f6b9ecf). None showed any of [the known issues](../README.md#known-issues), which stay open.
+None of these runs had what came after that commit: the change to which answers to an order are believed (fc1f800), the same change in the check's own client (be62e5a), and two changes for slow links between nodes (5e5c889 and f6b9ecf). None showed any of [the known issues](../docs/limits.md), which stay open.
 
 Two more things belong to the record. A run of `protocol` for 30 s, on seed 930, failed because one doctoring was missed; its record was not kept, and the cause was not shown.
 And six runs at a0af2978, on the seeds 8700001 to 8700006, were under way when the machine was shut down. They have no result.
@@ -199,7 +199,7 @@ Not checked from outside: that a receipt hides the balance (R6), traffic that is
 
 ## The check of bd2053e6
 
-Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 20 to 140. No promise was broken, but one run of the fourteen failed.
+Each seed was run once, side by side, by a model that wrote none of the system's code, at a load of about 20 to 140. No promise was broken, but one run of the fourteen failed.
 
 | Program and seeds | Result |
 |---|---|
@@ -213,11 +213,11 @@ Each seed was run once, side by side, by someone who wrote none of the system's 
 Those two stories give the nodes an order to recover that they have used. Since the fix of [777](bugs/777-the-same-order-again.md) a node notes such orders in `used-orders/`, which the check did not put back with `data/`. So `recover` refused with `superseded`, as the runbook says it will.
 The two stories now put that folder back too, as a snapshot of the whole disk would. What they demand is unchanged. They have not been seen to fail since that change.
 
-None of these runs had the fixes that came after that commit. None showed any of [the known issues](../README.md#known-issues), which stay open.
+None of these runs had the fixes that came after that commit. None showed any of [the known issues](../docs/limits.md), which stay open.
 
 ## The check of ac0704ee
 
-Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 20 to 90. One run of the fourteen failed. Its record shows a fault of the check, and no broken promise.
+Each seed was run once, side by side, by a model that wrote none of the system's code, at a load of about 20 to 90. One run of the fourteen failed. Its record shows a fault of the check, and no broken promise.
 
 | Program and seeds | Result |
 |---|---|
@@ -232,11 +232,11 @@ The hand-in then went to node 6 during a partition, and was answered with the tr
 The first copy that the record shows after the order was accepted at 1070, later ones got `already_confirmed`, and the payee was told that it was paid.
 So `let_through` in `checks/protocol/office.py` should hand in until the answer is from after the order. That was [mended later](#the-old-answer-of-seed-8730002), and the seed was not run again.
 
-None of these runs had what came after that commit. [The known issues](../README.md#known-issues) stay open.
+None of these runs had what came after that commit. [The known issues](../docs/limits.md) stay open.
 
 ## The check of c0794c05
 
-Each seed was run once, by someone who wrote none of the system's code, at a load of about 30 to 320. All fourteen runs of the checks held. Other scripts found one new bug, [290](bugs/290-an-old-verdict-keeps-a-receipt-unpaid.md), and showed fifteen of the eighteen known issues breaking their promises.
+Each seed was run once, by a model that wrote none of the system's code, at a load of about 30 to 320. All fourteen runs of the checks held. Other scripts found one new bug, [290](bugs/290-an-old-verdict-keeps-a-receipt-unpaid.md), and showed fifteen of the eighteen known issues breaking their promises.
 
 | Program and seeds | Result |
 |---|---|
@@ -293,7 +293,7 @@ Except for 8740023, none of these runs had what came after that commit. One more
 
 ## The check of ea04d91a
 
-Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 50 to 190. All fourteen runs held.
+Each seed was run once, side by side, by a model that wrote none of the system's code, at a load of about 50 to 190. All fourteen runs held.
 
 | Program and seeds | Result |
 |---|---|
@@ -302,7 +302,7 @@ Each seed was run once, side by side, by someone who wrote none of the system's 
 | tills 8750003; losses 8750004 | All eight and all nine stories held. |
 | each of the seven disasters: 8750008 to 8750014 | Held. Every doctoring that applied was caught. |
 
-None of these runs had what came after that commit, and none aimed at [the known issues](../README.md#known-issues).
+None of these runs had what came after that commit, and none aimed at [the known issues](../docs/limits.md).
 
 ### The missed doctoring of seed 85204
 
@@ -332,7 +332,7 @@ The short run on seed 930 also missed a doctoring. Its record was not kept, so i
 
 ## The check of 91000a07
 
-Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 30 to 340. All fourteen runs held. The checker had the fix of [865](bugs/865-the-checker-searched-an-unsorted-history.md).
+Each seed was run once, side by side, by a model that wrote none of the system's code, at a load of about 30 to 340. All fourteen runs held. The checker had the fix of [865](bugs/865-the-checker-searched-an-unsorted-history.md).
 
 | Program and seeds | Result |
 |---|---|
@@ -350,11 +350,11 @@ Four runs of scripts in Chromium tried the fix of [995](bugs/995-two-tabs-call-o
 | One tab: four sales in two parts | Held. Each ended plainly good. |
 | Two tabs: 21 sales, most of them timed to race | **Failed** R3 in six: [866](bugs/866-a-scan-hides-the-warning.md). Each time, the tab that noticed the sale was given a code within 5 ms of learning of it, and both tabs called it plainly good. The other 15 held. |
 
-None of these runs had what came after that commit, such as the change to the node for [258](bugs/258-quick-blocks-leave-a-slower-node-behind.md), and none aimed at [the known issues](../README.md#known-issues) of that time.
+None of these runs had what came after that commit, such as the change to the node for [258](bugs/258-quick-blocks-leave-a-slower-node-behind.md), and none aimed at [the known issues](../docs/limits.md) of that time.
 
 ## The check of 30fa122a
 
-Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 65 to 340. All fourteen runs held.
+Each seed was run once, side by side, by a model that wrote none of the system's code, at a load of about 65 to 340. All fourteen runs held.
 
 | Program and seeds | Result |
 |---|---|
@@ -373,11 +373,11 @@ They timed syncs, and no checker judged them. Their scripts are not in the proje
 | That catching up, six times, with both builds side by side: 8770026, 8770027 | 9 to 10 s with the fix, and 9 to 16 s without. |
 | Only the archive's fsync takes 0.3 to 3 s, on one needed node or on all, so that the new pause is reached: 8770023, 8770024 | No stall. Outside restarts, the lead was at most 12 blocks, and 18 without the fix. The median sync took up to a third longer: 1.9 s against 1.4 s. One catching up took 9.5 s against 4.5 s. |
 
-None of these runs had what came after that commit, and none aimed at [the known issues](../README.md#known-issues). The fix was not tried with costly blocks or the whole burst.
+None of these runs had what came after that commit, and none aimed at [the known issues](../docs/limits.md). The fix was not tried with costly blocks or the whole burst.
 
 ## The check of 820dc5dc
 
-Each seed was run once, by someone who wrote none of the system's code, at a load of about 150 to 260. Every node was a process of its own. No new bug was found. Fourteen known issues were tried, and each broke its promise.
+Each seed was run once, by a model that wrote none of the system's code, at a load of about 150 to 260. Every node was a process of its own. No new bug was found. Fourteen known issues were tried, and each broke its promise.
 
 | Program | Seeds | Result |
 |---|---|---|
@@ -549,3 +549,85 @@ The load was about 70 to 200. Seed 9100001 is `make check-outside`, with its pro
 | protocol 9100012 `wipe_4`, 9100013 `wipe_3`; each 40 | Held, through 13 snapshots each. |
 
 The Python devices neither pack their entries nor wait in the lobby. [The list of promises](../checks/PROMISES.md) has eleven new ones, and says which no record checks.
+
+## What version 2 added
+
+Until 1fdccec4, a default run met no snapshot, move-in, packed sync, long note or lobby, and nothing took a real committee of 1.0.0 to this build. A model that wrote none of the system's code added those.
+
+- **Snapshots.** A node offers one only if it saves 128 MiB, which these devices would take hours to make. A setting would have put a test's knob in the shipped node. So [a second build](../checks/builds.py) has three smaller sizes. What is checked is therefore not quite the shipped program.
+- **Liars about snapshots.** Peers pin each other's keys, so a relay cannot change their bytes. A third build lies. Flipping a bit would be caught by a checksum even if no votes were counted, so its two liars also write and sign the same well-formed checkpoint, with other names in it.
+- **The lobby** is met through the real `sync --wait`, and not by the Python devices. Its format was still changing, and half of its promise is the client's.
+- **The main run's workload changed:** half of the syncs are packed, a third of the entries have notes, and twelve members move in. Those choices have random sources of their own, so a seed draws the same faults as before.
+
+Two mistakes were the check's own. The first upgrade expected a till to take receipts from grants that were older than its account, and the first import read only 100 accounts.
+With a checkpoint after 2,000 commands, the snapshots' faults had not ended in ten minutes, so we stopped that run and made it 500.
+Since 2b299348 a log keeps its entries for a minute, so two older stories no longer made a device drop a paid request. The story `old_request` now waits that minute.
+
+The new checks of records are doctored like the old ones. The stories of `business.py` and `upgrade.py` are not, and no bug was planted in the node to see the snapshots' faults catch it.
+
+### The runs
+
+| Commit | Parts and seed | Result |
+|---|---|---|
+| d2daf9ed | upgrade, business; 9200001 | The upgrade held, with 570 payments and 365 syncs. **Two stories failed.** A standing order that bounced counted as paid, which was known. And `bookkeeper appoint`, run again after a timeout, said that its key had never come into use, though that key then read the account. Both have been fixed. |
+| d2daf9ed | protocol 9200002 45, with `kill` | Held. |
+| 1fdccec4 | faults, snapshots, upgrade, business; 9200011, two at a time on three cores | **`faults` broke `comes_back`** after its third fault: see below. `business` failed on the bookkeeper again. Snapshots held, with nine nodes compared, and so did the upgrade. We stopped the run before the other four parts. |
+| a96ddb8f | faults; 9200022, alone on three cores | Held, through all 33 kinds of fault and 195,899 saved spends, with 7,959 long notes and 37,329 confirmations of packed syncs. 86 doctorings were caught, and two did not apply. 141 showed, as expected. |
+| 7ca3bea4 | business, orders, losses, tills, mirror; 9200022 | Held. |
+| 7d5c6c41 | all eight; 9200033, two at a time on six cores | Held, with 150,000 saved spends under faults and 107,711 under snapshots. |
+| f134bc94 | all eight; 9200044, likewise | **Two parts failed, by faults of the check.** The other six held. |
+
+In the last run, `snapshots` broke `votes_once` because a node named the two liars that had spoilt its pieces. The check knew only twins as liars. With those two noted in the record by hand, it held when judged again.
+`faults` broke no promise in 159,947 saved spends, but missed two doctorings of a pay-out. Outages filled the 120 s that are doctored, so the first pay-out's order was cut off, and the undoctored record had that breach already. At least 500 blocks are now doctored.
+
+In the failed run of 1fdccec4, two committees and a Go test shared the three cores that one run needs. A status took the Python client 2.0 to 2.6 s at the median, and it gives up after 2 s, so it never saw all seven nodes well at once.
+It got no answer at all from two nodes for 100 s. The log of the one that we read says that it was taking part, and blocks were certified and real devices synced throughout. So we think that the client was starved, but did not prove it. That seed was not run again.
+
+### The second reading
+
+It read every change to an existing test, workload, planted bug or promise from d2daf9ed on. It found no fault test with a looser limit or another seed, and the promises that d2daf9ed had narrowed are back. These ask for less, or for something else:
+
+- A payee with no seat is now told when to come back. In its test a mock gives the right time, so the limit of 26 s no longer tests the forecast. The lobby's own test does.
+- A waiting payee may read four times in a rush of ten minutes, where it read once. That buys a shorter limit on what a liar can hide.
+- SECURITY.md had said 110 s for that limit, which was already untrue. It now says about three minutes.
+- A shop's cursor no longer outlives a lost table. The shop gets `bad_cursor`, and then the events again under the same ids.
+- The test that a replay is not archived first waits until replays are sequenced. Its limit is the same.
+
+## The last checks of version 2
+
+A model that wrote none of the system's code made these runs and readings. [The list of promises](../checks/PROMISES.md) gained 22, and three stories were added: a till for staff, a shop that loses its table, and a bookkeeper whose dismissal is lost.
+
+| Commit | Parts and seed | Result |
+|---|---|---|
+| c289e1d7 | all eight; 9300001, two at a time on six cores | **`snapshots` failed, by a new fault of the check.** The other seven held, with 151,491 saved spends under all 33 kinds of fault. Five doctorings did not apply to those. |
+| 25211250 | business, losses, upgrade, mirror; 9300002 | **The story `lost_table` failed.** After the loss, one new payment of an older bill gave two equal events under two ids. 2244060e fixed that. The rest held. |
+| 7092fc64 | all eight; 9300011 and 9300022 side by side, three parts of each at a time on sixteen cores | All held on both seeds, with 172,144 and 178,142 saved spends under all 33 kinds of fault. Every doctoring that applied was caught. 141 showed, as expected. |
+| 7b237847 | business; 9300033 | Held. |
+
+One change to the product came after those builds: 7b237847, to how a vendor waits for its turn. No run of `faults` has it.
+
+The last fix of `votes_once` had excused too much. The two liars about snapshots vote truly and are emptied, yet even a double vote of theirs would have passed. Now the logs must charge them only with false replies.
+We first read those logs as JSON, which they are only under `--json`. So the check found no charge, and excused nobody. The logs had just the two right charges, and with those added by hand the record held.
+
+### The second reading
+
+It read every change to an existing test or promise from c305d166 on, and compared the promises with ded9d1a5's and d2daf9ed's. No test of c305d166 has a looser limit of time or another seed.
+
+| What we found | How | Now |
+|---|---|---|
+| The 110 s for which a liar can hide news held for one liar. Two in a row hid a settled receipt for 170 s, and a liar and a hung node for 131 s. | A failing test | Fixed while there are seats. With every lobby full it is [about 210 s](../docs/limits.md#members). |
+| A restored test of a payee with no seat no longer covered its statement's lines. | Reading | It covers them again. |
+| More room for garbage could have taken a flooded node past 4 GB. | Arithmetic | Undone. |
+| The shorter manual had lost some twenty small promises and limits. | Comparing sentences | They are back. |
+
+We read the new rules of waiting and missed [bug 1821](bugs/1821-payees-of-a-silent-node-never-came-back.md). So did the story `lobby`, although a node hangs in it.
+
+Three tests were wrong, and now ask for something else. We accepted each.
+
+- A node that leaves a deserted round may be found one round further on, if that is its own turn. The test still fails without the rule.
+- In the stories, a copied device need offer only what [its other copy has not withdrawn](bugs/1900-the-model-forgot-a-copys-withdrawal.md).
+- `true_news` no longer holds a read to [a refill that the device never took](bugs/1820-a-read-held-to-a-refill-that-never-arrived.md).
+
+The test of a payee that loses its signal has other lengths of outage and a tighter limit, and passes with the old lengths too. The README's tour lost two commands, whose messages another test has.
+A new test of a vendor in a liar's line demands 6 s, where for a time it demanded 3; it followed a design that was tried and undone.
+The simulation's operators take one more step, when the drafter [asks for it](bugs/1861-only-the-outgoing-nodes-had-the-handover.md). Two long tests now run by themselves, with the same limits and under the race detector.

@@ -60,7 +60,7 @@ From single profiles of one node on a busy machine, so take the shares and not t
 | TLS handshakes with devices | 7% | 37% |
 | the history index | 5% | under 3% |
 
-The rest of the first column is mostly the engine, which [consensus.md](../docs/consensus.md) has since changed. Small syncs are bound
+The rest of the first column is mostly the engine, which has [since changed](ordering-digests.md). Small syncs are bound
 by two curve operations that cannot be shared: every node checks the device's signature, and one node shakes hands with it. Both
 have since been made cheaper: see [the cost of a sync](cost-of-a-sync.md).
 

@@ -1,7 +1,7 @@
 # The parts of a node
 
 `Node` had 56 methods. The type for one stretch of taking part in a committee embedded it and added 37, so any of the 93
-could reach any state. We split it with no change of behaviour. [The architecture](../docs/architecture.md#a-nodes-parts) lists the parts.
+could reach any state. We split it with no change of behaviour. [The package's comment](../internal/node/node.go) lists the parts.
 
 | Option | Why, or why not |
 |---|---|

@@ -21,7 +21,9 @@ Outcomes do not commit to the state, and adding that would change every receipt.
 
 An opening rests on f+1 signatures, where a block has 2f+1. So an audit compares every opening that it passes with its own replay, and a chain of yearly audits is as good as one from block 1.
 
-**Left.** A node that was emptied does not make its old openings again, a mirror has none, and a release that changes the checkpoint's format cannot read the earlier ones. An audit then starts from block 1: it is slower, and still right.
+A mirror does not replay, so it fetches one signed snapshot in each month, as an emptied node would. It takes two pieces a second, to leave its line to new blocks. Its opening is the month's first, so an audit may replay a month more than on a node. We have not measured its lag during a fetch at full size.
+
+**Left.** A node that was emptied does not make its old openings again, a mirror has none from before it began, and a release that changes the checkpoint's format cannot read the earlier ones. An audit then starts from block 1: it is slower, and still right.
 
 ## Measured
 

@@ -1,6 +1,6 @@
 # Reviews
 
-Each pass is by someone who wrote none of the code, and a finding counts only with a test that fails. Later passes give each finding a class:
+Each pass is by a model that wrote none of the code, and a finding counts only with a test that fails. Later passes give each finding a class:
 
 | Class | The finding |
 |---|---|
@@ -415,7 +415,7 @@ Commit `402feeb`. **No class A,** and two of class D, both left. It was a short 
 
 ## An outsider's record under faults
 
-Someone who read the documents and no code wrote 25 checks, each seen to catch a doctored record. Seven real nodes served about 150 devices through 14 faults:
+A model that read the documents and no code wrote 25 checks, each seen to catch a doctored record. Seven real nodes served about 150 devices through 14 faults:
 kills of up to all seven, pauses, partitions, and old or empty disks, while a proxy dropped, replayed and forged messages.
 
 - Four runs up to `204defd` had 89,877 spends, and the five promises held. They found that a failed `surrender --json` printed a result in place of its error, which is mended.

@@ -262,3 +262,45 @@ Of the 240, only those 39 were run for each option.
 | `cometbft-workaround-1` | **0** | | |
 
 With that last bug, seeds 570 and 708 of the next 1,000 halted, and both pass without it. At 2 in 1,200 it is the nearest to escaping, and has no plot.
+
+## Cheaper seeds
+
+A seed had grown from 4 s of CPU to 17 s. We guessed at signatures, but those were remembered already, and the profile of seeds 1 to 8 was flat: system calls 13%, TLS handshakes 12%, the collector 9%, and then thousands of goroutines that wake for a moment.
+
+| Change | Its share of that profile |
+|---|---|
+| A checkpoint passes over blank pages, where it looked at each vacant row. Real nodes gain too. | 5% |
+| TLS signs with a hash. | 2.4% |
+| A familiar key's signature is looked up before it is worked out. | 2.3% |
+| The heap asks for huge pages. | It cannot be seen there, and is presumably the rest. |
+
+Together they took those seeds from 17.0 s to 11.1 s each, with the same counts of blocks, seconds and faults. That is one run of each, on shared cores, and the changes were not timed singly.
+The files also moved from `/dev/shm` to the temporary folder before both runs; set `TMPDIR` if there is memory to spare.
+
+## The planted bugs after the restart
+
+Each patch now names what a seed must draw to find it, such as a disaster and four nodes, and other seeds end at once. The whole list took about 45 minutes on four busy cores, between ff7de98a and d6bb2b48. Each seed below passes without its bug.
+
+| Bug | Seed | Seeds run | | Bug | Seed | Seeds run |
+|---|---|---|---|---|---|---|
+| `cometbft-workaround-1` | 374 | 50 | | `ordering-outruns-certificates` | 9 | 4 |
+| `cometbft-workaround-2` | 16 | 8 | | `outcome-before-fsync` | 7 | 5 |
+| `ended-links-are-kept` | 1 | 5 | | `propose-whatever-is-held` | 136 | 17 |
+| `handover-only-from-own-votes` | 138 | 28 | | `recovery-takes-any-history` | 167 | 3 |
+| `late-node-sits-out` | 370 | 42 | | `rival-orders-both-win` | 167 | 3 |
+| `lock-forgotten` | 150 | 16 | | `snapshot-signed-by-f` | 11 | 4 |
+| `missed-rounds-are-waited-out` | 6 | 4 | | `timeouts-start-afresh` | 22 | 4 |
+| `news-from-the-first-2f` | 214 | 44 | | `vote-before-fsync` | 202 | 51 |
+| `no-fetching-backwards` | 192 | 32 | | `wiped-node-votes-at-once` | 226 | 27 |
+| `only-claimers-are-asked` | 16 | 5 | | | | |
+
+Three escaped at first.
+
+- **The two forks of a recovery** escaped seeds 1 to 400, in 82 and 43 disasters. A handover is nearly always complete just after it is first signed, so no rival gets between.
+  In a new plot, f+1 honest nodes sign one order while the liars hide their votes, and the others have endorsed a higher one. Without a bug, the 40 seeds of 600 that could draw it passed, and 10 of them reached that split.
+- **`timeouts-start-afresh`** escaped 41 slow seeds, since timeouts now follow the measured round trip too. The patch now takes that out as well. Its hunt also turned up [seed 77](review-of-the-restart.md), which failed with no bug planted.
+
+## New seeds after the restart
+
+About 400 seeds from 5,310,001 passed at 214331e4, before that plot. Of 3,000 from 5,320,001 at 7d5c6c41, we stopped after 1,736, at about 75 a minute on the machine's spare time.
+**Three of those halted for good:** 5,321,082, 5,321,356 and 5,321,500. In each, two liars forged votes, and an honest node that had restarted stayed some rounds behind the other four. None forked.

@@ -23,7 +23,7 @@ What is left: an old device shows no note at all on such a payment, until it is 
 
 ## Packed entries
 
-With real payments an entry took 25 to 28 bytes, and the brief's burst some 40 Mbit/s of each node's line. A typed payment repeats its grant's time in 9 bytes. A till's reference spends 33 on about 10 bytes of information.
+With real payments an entry took 25 to 28 bytes, and the main burst some 40 Mbit/s of each node's line. A typed payment repeats its grant's time in 9 bytes. A till's reference spends 33 on about 10 bytes of information.
 
 | Option | |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An emptied node replayed the archive from block 1, and counted as one of the two faults until it had. With the brief's membership and a 50 Mbit/s line that took 112 s at a million
+An emptied node replayed the archive from block 1, and counted as one of the two faults until it had. With 300,000 members and a 50 Mbit/s line that took 112 s at a million
 blocks, and about two hours more for each year of trade. A restored node replayed its whole backup, and began again if it was stopped.
 
 The state is some 150 MB whatever the ledger's age, so the line allows a node to be back in under a minute.
@@ -53,11 +53,38 @@ A node 300 ms away, with commands filling half of its 50 Mbit/s, never rejoined.
 | The fetch ended four replies after the news, however far behind it was. | Full replies do not count. | With the first change, the session began about a second behind, where it had begun some fifteen seconds behind. |
 | The engine needs 10 to 17 s to draw level from there, and was sent back to the archives after 10. | It gets 80 round trips more, up to 20 s. | The first session succeeds. |
 
-**It still misses the 60 s that we wanted,** with the brief's membership. Of 90 s, 11 went on replaying its own blocks since the checkpoint, on half a core. That also added 35 MB to the 57 s of fetching, and the session took 19.
-What is left to gain:
+That still took 90 s with 300,000 members, on a crowded machine, and the aim was 60. Eleven went on replaying its own blocks, which also added 35 MB to the 57 s of fetching, and the session took 19. Three more changes followed.
 
-- Each reply is asked for only once the last has come, which leaves the line idle for a sixth of the time. That is a third of the rate at which the node gains. Replies would have to be asked for by height.
-- The engine's first fetches are small, and some are duplicates, so it gets few blocks in its first eight seconds.
+| Cause | Change | What that gave by itself |
+|---|---|---|
+| Each span was asked for only once the last had come. | A reply begins with the certificate of its last block. So the node reads that as it arrives, and asks for the next span two round trips before the end. | Seven spans of 8 MiB over 20 Mbit/s, in virtual time: 28.7 s with no lead, and under 24.4 with it. The line allows 23.5. |
+| The line was idle while the ledger loaded. | The node fetches up to five spans into memory meanwhile. | Not timed alone. In one run, 12 s of loading were followed by 12 s of catching up. |
+| Nearly every call dialled a link first. | [Spare links](#spare-links) | Not timed alone in this case. |
+
+To ask early, we also considered a new call that tells where a span would end, and fetching the stretches between certificates from all peers at once, as pieces are. Both change the protocol, so neither would help during an upgrade, and neither was built.
+We also considered adding early blocks straight to the archive. A node must first decide whether a handover that it was shown is a lost one, and a frozen node's archive may not grow, so they stay in memory.
+
+The first version gained almost nothing at 20 Mbit/s (28.0 s). Two replies that share a line each come at half speed, so the node took both peers for slow, and asked others for the same blocks. All spans now count towards one rate.
+
+The session still took 12 s to draw level, in the one run whose log we read. The engine's first fetches are small, and some are duplicates. That is what is left to gain.
+
+## Spare links
+
+Seed 4430263 of the simulation missed its deadline: at 1.2 s each way, two newcomers took over 80 s to join by snapshot. Fetching spans early did nothing for it, since each reply was a few kilobytes.
+Its log showed every step taking 7.2 s, which is three round trips. Each topic has its own link, and a call that is given up ends its link, as every wait for news does. A call for offers also ran out its five seconds before a new link could bring any.
+
+| Option | Against | |
+|---|---|---|
+| Carry all calls on a pool of links with no topic | It changes the wire format, and a slow call would hold up others. | not built |
+| Finish the handshake, and name the topic later | The listener must close a connection that says nothing. | not built |
+| Keep one spare link for each topic that the node is about to need | Up to seven more links to each peer while it rejoins, and one afterwards. Only peers that are over 50 ms away get them. | **chosen** |
+
+With that change alone, a newcomer had its snapshot 23 s after it was first probed, where it had taken 60. The seed's two handovers ended about 75 s before the deadline.
+
+Seed 77 then failed in a like way, for another reason. Before an accepted loss, only the handover proves a block. A newcomer fetched a whole span from each of seven peers in turn, and threw each away, before it began to work backwards. It now turns back at the first.
+Newcomers took 72 s to catch up in that seed, and now take 19 and 36. Working backwards still fetches all but the oldest run twice, which a new mirror pays after an accepted loss.
+
+Pieces were left as they are. With one on its way from each peer, they fill 50 Mbit/s up to a round trip of about half a second.
 
 ## Measurements
 
@@ -77,12 +104,25 @@ What is left to gain:
 | Far, 300,000 members | 95.1 s | 355; 764; 316 | A test ran on the same cores. |
 | Far, 300,000 members | 90.3 s | | |
 
+These later runs are of 2b344df1, unless a row says otherwise. All but the last two had six or eight cores to themselves, and shared a disk with two other committees. The far case's usual wait is high, probably because checkpoints fall within it.
+
+| Case | Votes after | Others' p99, in ms: usual; meanwhile; in the next minute | |
+|---|---|---|---|
+| Far | 34.1 s | 300; 58; 125 | |
+| Far, d2daf9ed | 48.1 s | 374; 124; 1,964 | Run once, between the rows above and below. So half of the 90 s was the crowded machine. |
+| Far | 30.2 s | 326; 50; 111 | |
+| Far | 31.3 s | 273; 56; 81 | |
+| 3 million members, four nodes, 1 million blocks | 395 s | 39; 42; 38 | Every device had paid, and the ledger ended 0.9 of the way to a checkpoint. The snapshot is 1.53 GB. Nothing was changed to lower the wait, so the earlier 337 ms was most likely the shared cores. |
+| Far, on four shared cores at a load of 70 (f867fc82) | 39.7 s | 284; 216; 469 | |
+| 1.1 million blocks, on four shared cores | 44.5 s | 79; 115; 112 | It was whole after 458 s, and indexed after 572. A restore copied for 7 s; that node voted after 4 s, and was indexed after 128. |
+
 ## What failed
 
 - On a slow network, the blocks could overtake an offer while it was on its way. The node then fetched a snapshot from below its own height, and started over for nothing. Seed 23 of the simulation lost over 20 s to that at each of two handovers, and ran out of time. Such an offer is now dropped. The seed passes at bb0f9042.
-- **Seed 4430263 still fails at bb0f9042** (`make sim FIRST=4430263 SEEDS=1`). Messages take 1.2 s each way, and two newcomers come in by snapshot. The old committee decides blocks throughout, and hands over at 378 s, but the new one is not ready at the deadline of 388 s. The newcomers' rounds of catching up take 7 and 14 s for a few blocks, so the cure is probably fewer round trips.
 - History first came at a fixed 16 Mbit/s, with a setting for more. On a wide line that was several times slower than the old replay, unless the operator knew of the setting. It now takes a third of the best speed that the node has seen.
 - A node took the best offer half a second after the first that had f+1 votes. Liars could keep an old checkpoint on loan at one honest node, and answer first with that. It now waits up to five seconds while any higher offer lacks votes.
 - The simulation's liars first offered an old checkpoint under a new name. A node that was made to believe them healed itself, by fetching its history and replaying it, so the planted bug went unseen. They now change the state.
 - The older checkpoints were first removed after the snapshot was put in place. The test that cuts the power at every write found that one could survive, and that the node then chose it once its gap was filled, and replayed everything.
-- The test of a node that is far behind ran out of its two minutes in two runs of CI, with a load of 100 to 200 on 32 cores. In the second, its set-up took 100 s, and the node itself was whole and indexed 17 s after it started. The set-up now sends its 80 orders from eight callers, and the limit is unchanged. Under the race detector, at a load of about 35, the test took 67 s before and 49 s after (one run each).
+- The test of a node that is far behind ran out of its two minutes in two runs of CI, with a load of 100 to 200 on 32 cores. In the second, its set-up took 100 s, and the node itself was whole and indexed 17 s after it started. 257553b2 then sent its 80 orders from eight callers, which changed a test that had failed, and is undone.
+  A profile showed that each node encoded every large order four times more than it needed, which was about a fifth of its work for one, and is mended. Under the race detector at a load of 87, the test takes 58 s on four shared cores. With three committees on those cores it took 116 s, so a machine that is starved enough can still fail it.
+- The test of a recovery with nodes that lack history failed when a donor was still starting, and 11dd2c21 had it wait for the donors. That is undone too. A node whose offers lack votes now goes on asking the missing peers for five seconds. An eager node that was empty also skipped the question if it lacked 32 blocks or fewer, which that option never meant.

@@ -11,8 +11,11 @@
 **Which clock.** The device's own would pay with no signal. But a clock that jumps ten days ahead would pay ten days of a daily order, and a payment cannot be taken back.
 Nobody is there to scan a receipt, so the payee gains nothing before the payer syncs. Orders therefore go by the last certified time, straight after a sync. The device's own estimate only says that one is due.
 
-**Once.** Each payment is named for its order, payee and day, and the log keeps that name for good. The table's count of paid days only saves looking. So a kill between the two writes, or a table from a backup, pays no day twice.
-An old table could bring back an order that was cancelled, so after any loss of rows an order waits for its member.
+**Once.** Each payment is named for its order, payee and day, and the log keeps that name for good. The order's count of paid days only saves looking. So a kill between the two writes, or a table from a backup, pays no day twice.
+
+**Where.** Orders were first kept in the table, and [were lost with it](bugs/1580-standing-orders-go-with-the-table.md). They are now in the record.
+
+**A payment that [comes back](bugs/1581-a-bounced-standing-order-counts-as-paid.md)** leaves its day unpaid. The order then waits for its member, since trying at each sync would pay whichever newcomer got that number. The next payment's name counts the ones that came back.
 
 A first day in the past is refused, since a mistyped year would be paid all at once.
 

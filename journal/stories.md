@@ -62,3 +62,7 @@ Each bug was planted by hand, and the 200 stories of `make test` played. The cou
 | The payer is charged one unit less | `conservation` | 189 |
 | A run is posted twice; loses its first entry; is forgotten | `exactly_once`; `no_gaps`; `never_reversed` | 126; 36; 38 |
 | A refill takes one unit more than is free | `no_crash` | 200 |
+
+## Twenty thousand on the table of sales
+
+At c289e1d7, 20,000 stories from seed 7400001 took 454 s. One failed, and that was [the model's mistake](bugs/1900-the-model-forgot-a-copys-withdrawal.md).

@@ -79,13 +79,100 @@ Chromium took 82 s at its full speed, in one run. We did not time it slowed; a c
 
 **Checks.** 2,750 stories and 28 markets passed, each from seed 4100001.
 
+## A third pass
+
+All of this ran on three cores of a busy machine.
+
+### Damage
+
+Release 1.0.0 kept unsettled receipts in its log, so one flipped bit there stopped the whole device with `corrupt_log`. It lost everything, but never in silence.
+Each receipt that is not paid now has a spare, with its hand-in, at the far end of the keys. A browser's tree gives spares pages of their own, and its pages can be scavenged. We did not put receipts back in the log, since every command would read them all.
+
+We guessed that spares would be enough. A test that flips each bit at the start of each page showed otherwise, because bbolt believes its own page numbers. It wrote a page gigabytes past the end, ran out of memory in a circle of pages, and showed an empty table.
+So `boltfile` checks the layout whenever another handle has written. We considered a file of checksummed pages in bbolt's place, and did not build it: one bit would cost a whole page of bills.
+The check reads every branch, but only the leaves among the last 128 pages. In a larger file, a wrong count in another leaf can still hide rows that are not open receipts, and a wrong length there may still crash a command. [Those leaves are now checked too](bugs/1685-an-old-page-hides-rows.md).
+Its first form kept every page that it read. A month-old till's sale then took 87 ms on the command line, against a new one's 38. It now reuses its buffers, and that sale has not been timed again.
+
+A migrated successor has been spared the 14 days since 91dfc39d.
+
+### A long log
+
+`BenchmarkLongLog` in `web` gives these medians, of about the 500th payment and then the 10,000th. The two take turns, but the builds did not.
+
+| | Before | After, in two runs |
+|---|---|---|
+| Paying in the wallet, slowed | 405, 1,195 ms | 482, 531; 465, 543 |
+| Its first screen's figures | 225, 711 ms | 185, 295; 183, 279 |
+| The command line | 18, 34 ms | 33, 40; 19, 25 |
+
+The wallet sealed stretches that no QR code could hold, and now does so only when the text is copied. If the payment is confirmed before that, the short receipt is all there is. Lists also make rows only of the entries that they show. These two were not timed apart, and gained nothing on the command line.
+There, rewriting a growing log sooner and reading it in one piece took 38 ms to 32, and collecting less garbage took that to 27. It still seals and prints 424 KB.
+
+### The upgrade
+
+The wallet shows a bar. In single runs of `BenchmarkUpgradingABusyTill`, transactions of 10,000 steps and less work for lines beyond the window took Chromium from 77 to 53 s, and the pages written from 34,308 to 18,335. A quarter of the rest is the old JSON.
+
+### Lines
+
+    git grep -c '' COMMIT -- device client member web/internal/{wallet,vault} web/cmd/wallet web/static/wallet ':!*_test.go' ':!*/testdata/*'
+
+| | ded9d1a5 | d2daf9ed | b0c84297 |
+|---|---|---|---|
+| `device` and `folder` | 6,045 | 5,130 | 5,222 |
+| `device/sales` | | 4,531 | 4,900 |
+| `device/ordered` and below | | 1,428 | 1,638 |
+| `member` | | 1,477 | 1,546 |
+| `client` and below | 4,681 | 5,058 | 5,178 |
+| The wallet's Go | 2,538 | 2,433 | 2,445 |
+| Its screens and words | 3,494 | 4,403 | 4,411 |
+| All | 16,758 | 24,460 | 25,340 |
+
+By whole files, about 2,560 of the 8,582 new lines are later features: business 1,928, words 250, the lobby 197, long notes 149 and the lab 39. About 2,520 came with the table: the store 1,638, the upgrade 616, salvage 163 and moving 101.
+The other 3,500 are in files that serve both, and we did not split them. So the table is larger than what it replaced, even with no later feature.
+Searches for unused names and repeated runs found next to nothing. One way to replace a store, and transactions that need not refuse, saved about 45 lines, and the fixes above added several hundred.
+
+### Checks
+
+A hundred stories took 27, 28 and 31 s of CPU, and now take 12, 14 and 14, in turns. Collecting less garbage gave 16 s by itself. The rest is from not opening a device again whose records, table and clock are unchanged.
+At 2b344df1, 300 stories from seed 7310001 passed, and so did markets 7320001 and 7320002. The planted bugs `market-made-good-twice`, `hardship-informed-too-soon` and `news-misses-a-line` were each caught at the first try.
+
+## The year, timed again
+
+The last run had a month-old till's sale at 71 ms on the command line, against a new one's 57. The target is within 20%. That was a median of five, so `BenchmarkOldTill` now times 40, with the two tills taking turns.
+Each pair below is a new till and then the old one, in ms. They are the medians of single runs, on three cores of a crowded machine.
+
+| | A year, at c289e1d7 | 30 days, at 25211250 | Target |
+|---|---|---|---|
+| A sale in the wallet | 382, 373 | 359, 363 | 600, and within 20% |
+| Opening | 2,707, 2,743 | 2,413, 2,674; the worst was 3,246 | 3,000 |
+| Paying a request | 506, 542 | 544, 503 | 800 |
+| A sync | 764, 977 | 896, 860 | 1,500 |
+| *Today* | 160, 195 | 200, 173 | 1,000 |
+| The first search after opening | 90, **1,330** | 83, **1,102** | 1,000 |
+| Later searches | | 75, 291; the worst was 1,156 | 1,000 |
+| A sale on the command line | 63, 70 | 39, 46 | within 20% |
+| Paying on the command line | 24, 35 | 18, 21 | |
+
+**The command line.** Elapsed times varied too much, so we also read each command's CPU time, in 31 turns on the year-old folder. Requesting took 15.1 and 17.3 ms, receiving 18.8 and 19.8, and paying 15.8 and 18.6. So age costs about 2 ms a command, or 9% of a sale.
+By our reading that is the check of every branch in a file of 147 MB. We kept it, since it is what notices a wrong page number.
+
+**The 10,000th payment** took 43 ms against the 500th's 42 in `BenchmarkLongLog`, and 46 against 41 in 41 more turns. Waiting for a busy disk hid the gap, for their CPU times were 32 and 21 ms. The wallet took 600 and 510.
+Of that command's CPU, 20% seals and signs 19 stretches, 7% encodes and prints 423 KB, and 6% loads the log. We suspected that it rewrote the log each time, since the kernel charged it for 776 KB of writes, but a trace showed 301 bytes.
+Stretches are counted back from the payment, so none can be used twice. Counting them from the grant would allow that, but changes what a receipt signs, and we did not try it.
+
+**The first search misses its target.** It looks for one sale in 3,000, in steps of 2,000 rows. Natively a row takes 6 µs, and no part of that stands out. Later searches take a quarter as long, so we infer that the first waits for pages to be read and decrypted one at a time. Reading ahead was not tried.
+Until the second run, the old till's search went on while the next steps were timed, which may have slowed the new till's opening in the first.
+
+**Lines.** There are 25,995 at fa82c34c: `device` and `folder` 5,456, `sales` 5,075, `ordered` 1,729, `member` 1,552, `client` 5,298, the wallet's Go 2,461, and its screens and words 4,424.
+We had the type checker list every function, method, field and constant that no shipped code uses, natively or in the wallet. Each one implements an interface, is a field of JSON or of a stored format, or serves the lab, the tests or other Go programs.
+Searches for unused words and styles found none, and the longest repeated logic was five lines. All the code that names release 1.0.0 reads its data or trades with its wallets. So nothing was deleted.
+
 ## What is left
 
 - Package `device` repeats the names of the table's states and codes as aliases.
 - `lab/story` and the markets use `Light` devices, which keep no statement. Only the random stories in `member` and the browser's storm cover the table with one.
 - Tests that forge receipts, stage a rush or script the nodes are still Go, in `client` and `device`. The rest are transcripts in `member/testdata`.
 - The pass after a loss is one transaction, and was not timed on a full table.
-- A receipt has one copy. Damage to that very row, or to its hand-in, leaves the sale to be paid when its payer syncs.
 - A table that cannot be opened for another reason than damage, such as its file's owner, fails a sync.
 - A shop's service will need an index by order of change, for events after a cursor.
 

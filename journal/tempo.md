@@ -37,7 +37,7 @@ All runs had real payments and passed the checker. They ran on an otherwise idle
 The last column also has the rules against late proposers and caught liars, so those gains were not measured apart. With liars, the wait is now mostly that of a device which asked a liar first:
 150 ms to shake hands, 350 ms of patience and 400 ms for the second try.
 
-The final code, at 1b5ce478, also skips a proposer as soon as its link ends, and blames a liar for the bundles that it withheld. [Its figures](../docs/performance.md#far-nodes-slow-disks-and-liars) came from fewer runs at once.
+The final code, at 1b5ce478, also skips a proposer as soon as its link ends, and blames a liar for the bundles that it withheld. With fewer runs at once, `far-apart` gave 1.72, 1.70 and 1.71 s, `one-far` 1.53, `slow-disks` 2.52, 2.49 and 2.52, and 36 s of `slowest-disks` 12.4, 12.3 and 12.4.
 
 With one node dead and one `lie-slow`, `federation.json` at a scale of 0.008 and a time scale of 0.04 gained little. In three alternating runs, 99% were informed after 3,897, 3,960 and 3,956 ms before, and 3,895, 3,756 and 3,967 ms after.
 With no fault it was about 2,900 ms. We think that the rest is devices on slow links that asked the liar first, but did not check. A node's CPU fell by 18%.
@@ -75,13 +75,12 @@ We aimed at three for a block, and have four: two that the next block waits for,
 |---|---|
 | Sync the log and `last-vote` at the same time | Not built. A power cut can keep the record and lose the lock, which looks like damage. If that befell three nodes, the height would never end. |
 | Sync the bundles only before the precommit | Not built. A node could lock on a block whose bundles a power cut then takes from all its holders. |
-| **Put the vote's record in the log** | Chosen. `last-vote` is still written each time, and synced in the background. |
+| **Put the vote's record in the log** | Chosen. `last-vote` is still written each time, but seldom synced. |
 | **Record no proposal that directly follows a vote** | Chosen. A node that has crashed gives up that turn. |
 | Record no first prevote either | Not built. It would make three. But a restarted node could not prevote there, and nodes of 1.0.0 would wait for that vote for ever. |
 | Sign the outcome before `INTACT` is synced | Not built. It would make three too. But a power cut and a damaged last block would leave an archive that claims to be intact ([102](bugs/102-intact-without-its-end.md)). |
 
-One write cannot tell a torn end from a lost one, and that has a price here. If a power cut is followed by damage to only the log's last 16 votes or so, the node does not notice by itself.
-It is then like a node on an old disk, which its peers must tell ([140](bugs/140-an-old-disk-with-no-witness-in-reach.md)). Power cuts alone lose nothing.
+At first the node could not tell a torn end of the log from a damaged one, within its last 16 votes. That was [bug 1520](bugs/1520-damage-hides-the-last-votes.md).
 
 Two things hung on the decision's fsync. A joining node learns from decided blocks how high a certificate can be, so an outcome is signed only once its decision is durable.
 And a node waited for a peer to show it the block at its archive's height, which after a power cut no log may have. It now starts from the block before.
@@ -90,6 +89,7 @@ And a node waited for a peer to show it the block at its archive's height, which
 
 A skipped turn still took two steps, in which all voted for nothing. Starting at a later round without those votes would halt a committee whose nodes disagree on who is dead.
 If all nodes left the round at once, one that was wrong would time out early and blame the next proposer. So only the next proposer leaps, and the others follow when its proposal comes.
+Such a round may never get a quorum of votes, which [halted a committee](bugs/1740-a-returning-node-waits-in-a-deserted-round.md) until a node that is left behind could end it too.
 
 [Timing proposals](thin-links.md#what-we-deleted) had been tried and deleted, since it hit honest nodes on thin lines. It is back in another form: the time ends when the proposal arrives and not when its bundles do,
 and only an average over several turns counts. A liar that knew this rule would still gain 80 ms in each of its turns. The lab's holds its proposals for 250 ms, as before.

@@ -1,6 +1,6 @@
 # Testers
 
-Testers had the code, the brief, the promises and the known bugs, and nobody's view of what is safe. They tried to make the real programs lose confirmed data or answer wrongly. A find had to repeat, on unchanged programs, and to pass with its trigger left out.
+The testers were models. They had the code, the requirements, the promises and the known bugs, and nobody's view of what is safe. They tried to make the real programs lose confirmed data or answer wrongly. A find had to repeat, on unchanged programs, and to pass with its trigger left out.
 Each fix then went to a new tester. Every find has a page in [bugs/](bugs), which says who found it and what the next tester tried. The machine's load was 30 to 320 throughout.
 
 ## At a0af2978

@@ -1,7 +1,7 @@
 # The real reconnect, on separate machines
 
 The first headline, 215 ms, was for devices that only handed over their logs. These runs are of `workloads/reconnect.json`, with its receipts and reads, after
-[settling](settling.md) was redesigned and syncs moved to QUIC. Someone who wrote none of the system made them. **Each row is a single run, and no run is left out.**
+[settling](settling.md) was redesigned and syncs moved to QUIC. A model that wrote none of the system made them. **Each row is a single run, and no run is left out.**
 
 ## The set-up
 

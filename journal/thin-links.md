@@ -6,7 +6,7 @@ Every early figure came from links with no limit. With each node's uplink at 50 
 no other had, and each proposer then had to send its own to five peers within 400 ms. With no liar at all, three times what 100 Mbit/s can carry brought ordering
 down from 4,046 commands a second to 520, as every bundle was sent again each second. And a vote waited in the modem behind all of that.
 
-[Consensus](../docs/consensus.md#lanes) describes what we built. The engine's figures below are from `go test ./internal/consensus -run '^$' -bench Consensus`, on idle 8-core
+[The mempool](../internal/consensus/mempool/lanes.go) is what we built. The engine's figures below are from `go test ./internal/consensus -run '^$' -bench Consensus`, on idle 8-core
 machines: 333 commands of 3.6 KB a second, nodes 30 ms apart, and one first-come queue on each honest uplink. The liars' uplinks have no limit. "Before" is `3a49bca`.
 Ranges are over all the runs of the final rules and their near forerunners, two to five for most rows.
 

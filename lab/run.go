@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,9 @@ import (
 
 // startDelay is the time from the word to start until time 0, for every worker to get ready.
 const startDelay = 500 * time.Millisecond
+
+// relayThreads is how many this process has in the timed part, when it does little but carry packets between nodes. More only wake each other.
+const relayThreads = 3
 
 // Options say how to run a plan on this machine.
 type Options struct {
@@ -181,6 +185,7 @@ func (t *trial) hire(ctx context.Context) (err error) {
 // play is the timed part: the devices' rounds beside the nodes' faults.
 func (t *trial) play(ctx context.Context, zero time.Time, devices func(context.Context, time.Time) error) (evidence func() []report.Fault, err error) {
 	t.Log.Info("time 0", "last_round_at", t.Plan.End().Round(time.Millisecond))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), relayThreads)))
 	group, playing := errgroup.WithContext(ctx)
 	group.Go(func() error { return devices(playing, zero) })
 	group.Go(func() (err error) {

@@ -33,9 +33,13 @@ type Summary struct {
 
 // Summary needs no network.
 func (a Account) Summary() (Summary, error) {
+	orders, err := a.Standing()
+	if err != nil {
+		return Summary{}, err
+	}
 	return device.FromTable(a.Device, func(t *sales.Table) Summary {
 		heard := t.LastHeard()
-		return Summary{heard, t.Balance(heard), t.Arriving, t.Lacks(), t.Behind != 0, t.Floor.At, t.Standing()}
+		return Summary{heard, t.Balance(heard), t.Arriving, t.Lacks(), t.Behind != 0, t.Floor.At, orders}
 	})
 }
 
@@ -45,12 +49,7 @@ func (a Account) NameOf(account protocol.AccountID) string {
 	return name
 }
 
-func (a Account) edit(work func(*sales.Table)) error {
-	return a.Device.Table(func(t *sales.Table) error {
-		work(t)
-		return nil
-	})
-}
+func (a Account) edit(work func(*sales.Table)) error { return a.Device.Edit(work) }
 
 // oldPages bounds how long one Sync spends on the history from before the device's first.
 const oldPages = 5

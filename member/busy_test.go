@@ -144,3 +144,23 @@ func TestATillForStaffDropsTheLinesThatItFetchedBeforeItWasLimitedToSales(t *tes
 	require.Empty(t, b.search(b.phone, false))
 	require.True(t, fixture.Must(b.Summary()).Behind)
 }
+
+func TestABusyTillFindsARepeatedPaymentWithoutReadingItsSales(t *testing.T) {
+	b := newBusyTill(t)
+	bill := device.Bill{To: b.accounts["ana"], Amount: 5_00}
+	fixture.Must(b.Device.Pay(bill))
+	b.play(step{"till", "syncs"})
+	b.live.Pass(50 * time.Minute)
+	now, lines := b.live.Now(), make([]protocol.Line, 5000)
+	for i := range lines {
+		lines[i] = protocol.Line{
+			Kind: protocol.MovedBySpend, From: 100, To: b.accounts["shop"], Amount: 1_00, Device: 100,
+			Seq: uint64(i + 1), Time: now.Unix(), Ref: b.newRef(), Height: b.height, Confirmed: protocol.TimeOf(now),
+		}
+	}
+	require.NoError(t, b.Device.Keep(nil, func(t *sales.Table) { t.KeepNews(sales.News{Page: sales.Page{Lines: lines}}) }))
+
+	b.memory.Rows, b.pages.Reads = ordered.Paged(b.pages), 0
+	require.NotNil(t, b.Repeats(bill))
+	require.Less(t, b.pages.Reads, 10)
+}

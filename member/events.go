@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"ferrowmere.coop/tallyline/device/sales"
@@ -9,7 +10,7 @@ import (
 
 // An Event is a sales.Event in the form that Standard Webhooks advises.
 type Event struct {
-	ID   string    `json:"id"` // no other device's event has it
+	ID   string    `json:"id"` // the same only for the same news from the same device
 	Type string    `json:"type"`
 	Time time.Time `json:"timestamp"`
 	Data any       `json:"data"`
@@ -41,7 +42,7 @@ func (a Account) events(read func(*sales.Table) ([]sales.Event, error)) (list []
 		found, err := read(t)
 		list = []Event{}
 		for _, e := range found {
-			told := Event{ID: "evt_" + e.Place.String(), Type: e.Type, Time: e.At.Std().UTC(), Place: e.Place}
+			told := Event{ID: fmt.Sprintf("evt_%x", e.Fact), Type: e.Type, Time: e.At.Std().UTC(), Place: e.Place}
 			switch {
 			case e.Bill != nil:
 				told.Data, told.Subject = e.Bill, e.Bill.Ref
@@ -49,6 +50,8 @@ func (a Account) events(read func(*sales.Table) ([]sales.Event, error)) (list []
 				told.Data, told.Subject = e.Payment, cmp.Or(e.Payment.RefundOf, e.Payment.ID)
 			case e.Standing != nil:
 				told.Data, told.Subject = e.Standing, e.Standing.ID
+			case e.Loss != nil:
+				told.Data = e.Loss
 			}
 			list = append(list, told)
 		}

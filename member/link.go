@@ -1,10 +1,14 @@
 package member
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
@@ -67,12 +71,42 @@ func walletIn(t *sales.Table) string {
 	return fmt.Sprintf(local+"/", port-1)
 }
 
-// hasHeardAll reports whether a device would know if its account had paid a bill some time ago.
-func hasHeardAll(t *sales.Table) bool {
-	view := t.LastHeard().Account
-	if view == nil || t.Behind != 0 || t.Lacks() {
+// Ask asks the committee whether any of the account's devices has paid a draft that came from afar, and reports whether it
+// answered. The draft's age then casts no doubt on it. Any other draft, and one that gets no answer, stays as Read made it.
+func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered bool) {
+	if !d.Afar || a.fetchParts(ctx, c, d.Bill) != nil {
 		return false
 	}
-	alone := len(view.Devices) == 1
-	return alone || t.Now <= view.Time.Add(sales.ShowWithin)
+	undated := d.Bill
+	undated.Made = 0
+	unpaid, err := a.Device.Unpaid(undated)
+	if err == nil {
+		d.Unpaid = unpaid
+	}
+	return err == nil
+}
+
+// fetchParts reads what the table lacks of the statement since a bill was made, and keeps the payments of that bill.
+// It leaves the other lines to the next sync, which must report them.
+func (a Account) fetchParts(ctx context.Context, c *client.Client, bill device.Bill) error {
+	latest, err := c.Latest(ctx)
+	if err = cmp.Or(err, a.Device.Learn(c.Roster())); err != nil {
+		return err
+	}
+	known, err := a.Device.Statement()
+	made, span := protocol.Time(sales.BilledSince(bill.Ref)*1000), sales.Gap{Top: latest.Height}
+	if known.HasSince(made) {
+		span.Since = known.Top
+	}
+	for more := true; err == nil && more; {
+		var page sales.Page
+		if page, span.Cursor, err = c.Lines(ctx, a.Device, span); err != nil {
+			return err
+		} else if c.Roster().LossAcceptedSince(known.Epoch) {
+			return protocol.RolledBack.Err()
+		}
+		more = len(span.Cursor) > 0 && !slices.ContainsFunc(page.Lines, func(l protocol.Line) bool { return l.Confirmed < made })
+		err = a.edit(func(t *sales.Table) { t.KeepParts(page, bill.To, bill.Ref) })
+	}
+	return err
 }

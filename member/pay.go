@@ -23,7 +23,7 @@ type Draft struct {
 	Till  protocol.DeviceID // see TillOption
 	// NoteCut says that the request has a longer note than its payment has room for. The member must be told.
 	NoteCut bool
-	Afar    bool // it came as a Link, and so may be old
+	Afar    bool // it came as a Link, so Ask before paying it
 }
 
 // Read drafts the payment that a payto URI or a Link asks for. That of a standing request has its note and till as the reference. It needs no network.
@@ -37,13 +37,8 @@ func (a Account) Read(text string) (Draft, error) {
 		return draft, err
 	}
 	draft.Payee, _ = a.Device.PayeeName(text) // a request can be paid without it
-	dated := draft.Bill
-	if draft.Afar = strings.HasSuffix(text, afarOption); draft.Afar {
-		if informed, _ := device.FromTable(a.Device, hasHeardAll); informed { // its age then casts no doubt on it
-			dated.Made = 0
-		}
-	}
-	draft.Unpaid, err = a.Device.Unpaid(dated)
+	draft.Afar = draft.Single && strings.HasSuffix(text, afarOption)
+	draft.Unpaid, err = a.Device.Unpaid(draft.Bill)
 	return draft, err
 }
 

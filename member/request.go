@@ -54,18 +54,11 @@ type Request struct {
 
 // Request makes a payto URI, and keeps what it asks for. It needs no network.
 func (a Account) Request(ask Asking) (r Request, err error) {
-	d, till, note, field := a.Device, a.Device.Identity().Device, TidyNote(ask.Note), NoteField(SaleNote)
-	shortNote := device.Fitting(note, till, 1) // all that a payer under version 1 of the rules can copy
+	note, invoice := TidyNote(ask.Note), a.singleInvoice
 	if r.Amount = ask.Amount; ask.Standing {
-		field = a.PrintedNote()
-		r.Text, err = d.StandingInvoice(ask.Amount)
-		if r.Text += fmt.Sprintf("&%s=%d", TillOption, till); shortNote != note {
-			r.Text += "&" + RulesOption + "=2"
-		}
-	} else {
-		r.Text, err = d.Invoice(ask.Amount)
+		invoice = a.standingInvoice
 	}
-	if err = cmp.Or(err, field.Check(note)); err != nil {
+	if r.Text, err = invoice(ask.Amount, note); err != nil {
 		return Request{}, err
 	}
 	r.Text = withNote(r.Text, note)
@@ -75,20 +68,36 @@ func (a Account) Request(ask Asking) (r Request, err error) {
 	} else if r.BeyondTerms = draft.Terms.Exceeded(r.Amount); !ask.Standing {
 		r.Reference = sales.FirstRef(draft.Ref)
 	}
+	return r, nil
+}
+
+func (a Account) singleInvoice(amount protocol.Amount, note string) (string, error) {
+	if err := NoteField(SaleNote).Check(note); err != nil {
+		return "", err
+	}
+	return a.Device.InvoiceFor(amount, note)
+}
+
+func (a Account) standingInvoice(amount protocol.Amount, note string) (string, error) {
+	text, err := a.Device.StandingInvoice(amount)
+	if err = cmp.Or(err, a.PrintedNote().Check(note)); err != nil {
+		return "", err
+	}
+	till := a.Device.Identity().Device
+	shortNote := device.Fitting(note, till, 1) // all that a payer under version 1 of the rules can copy
+	if text += fmt.Sprintf("&%s=%d", TillOption, till); shortNote != note {
+		text += "&" + RulesOption + "=2"
+	}
 	err = a.edit(func(t *sales.Table) {
-		if ask.Standing {
-			// The price holds for whatever a payer makes of the note. Release 1.0.0 also drops its joiners.
-			for _, copied := range []string{note, shortNote, device.Fitting(withoutJoiners.Replace(note), till, 1)} {
-				t.Print(WithTill(copied, till), r.Amount)
-			}
-		} else {
-			t.Request(r.Reference, r.Amount, note)
+		// The price holds for whatever a payer makes of the note. Release 1.0.0 also drops its joiners.
+		for _, copied := range []string{note, shortNote, device.Fitting(withoutJoiners.Replace(note), till, 1)} {
+			t.Print(WithTill(copied, till), amount)
 		}
 	})
-	if err != nil && note != "" { // Without one, the request itself says all that matters, so a full disk need not stop a sale.
-		return Request{}, err
+	if err != nil && note != "" { // as in Device.InvoiceFor
+		return "", err
 	}
-	return r, nil
+	return text, nil
 }
 
 func withNote(request, note string) string {

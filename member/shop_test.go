@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -41,17 +42,16 @@ func (w *world) trade(p *phone, s step) (said []string, err error) {
 		}
 	case "opens":
 		draft := fixture.Must(p.Read(w.requests[s[2]].Text))
-		said = []string{draft.Amount.String(), map[bool]string{true: "unsure"}[draft.Unsure]}
+		if slices.Contains(s, "online") {
+			require.True(w, p.Ask(w.Context(), w.client(), &draft))
+		}
+		said = []string{min(draft.Amount, draft.Most).String(), map[bool]string{true: "unsure"}[draft.Unsure]}
 	case "orders", "stops", "resumes", "honours":
 		return w.stand(p, s)
 	case "listens":
 		err = p.Listen(false)
 	case "tells":
-		var events []member.Event
-		events, err = p.Events(p.told, 100)
-		for _, e := range events {
-			said, p.told = append(said, e.Type), e.Place
-		}
+		return p.tell(s)
 	default:
 		w.Fatalf("there is no step %q", s[1])
 	}
@@ -61,6 +61,27 @@ func (w *world) trade(p *phone, s step) (said []string, err error) {
 		w.requests[name] = member.Request{Text: bill.Link, Amount: bill.Due, Reference: bill.Ref}
 	}
 	return []string{string(bill.State), bill.Paid.String(), map[bool]string{true: "repeated"}[bill.Repeated]}, nil
+}
+
+// tell reads events as a shop does. Only when it asks for news does it pass over those whose ids it has had.
+func (p *phone) tell(s step) (said []string, _ error) {
+	var had []string
+	if slices.Contains(s, "news") {
+		had = p.had
+	}
+	events, err := p.Events(p.told, 1000)
+	for _, e := range events {
+		if p.told, p.had = e.Place, append(p.had, e.ID); slices.Contains(had, e.ID) || slices.Contains(s, "quietly") {
+			continue
+		}
+		said = append(said, e.Type)
+		if payment, ok := e.Data.(*sales.Transfer); ok && slices.Contains(s, "amounts") {
+			said = append(said, payment.Amount.String())
+		} else if bill, ok := e.Data.(*sales.Issued); ok && bill.Excess > 0 && slices.Contains(s, "amounts") {
+			said = append(said, bill.Excess.String())
+		}
+	}
+	return said, err
 }
 
 func (w *world) shop() *phone {
@@ -109,6 +130,20 @@ func TestATurnThatCannotBeSavedFailsAndLeavesNoTrace(t *testing.T) {
 	require.Equal(t, "good", w.play(step{"till", "takes", "r"}))
 }
 
+func TestABillThatWasNotSavedDoesNotComeBackInPlaceOfItsRetry(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	rows := till.memory.Rows
+	till.memory.Rows = full{rows}
+	_, err := till.Issue("b", 1_00, "")
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	till.memory.Rows = rows
+	saved := fixture.Must(till.Issue("b", 1_00, "Honey"))
+	till.memory.Rows = nil
+	require.Equal(t, saved, fixture.Must(till.Issued("b")))
+	require.Len(t, fixture.Must(till.Unpaid("", 10)).Bills, 2)
+}
+
 func TestSalesThatAreTakenTogetherShareOneCommit(t *testing.T) {
 	till := newWorld(t).shop()
 	generation := func() (n uint64) {
@@ -137,8 +172,70 @@ func TestBillsAndEventsAreSalvagedFromADamagedTable(t *testing.T) {
 	require.Equal(t, "confirmed 9.00", w.play(step{"till", "finds", "a"}))
 	require.Equal(t, "2.00", w.play(step{"till", "awaits"}))
 	w.play(step{"till", "syncs"})
-	require.Equal(t, "bill.confirmed bill.confirmed", w.play(step{"till", "tells"}))
-	require.Len(t, fixture.Must(till.Outbox(sales.Place{}, 10)), 2)
+	require.Equal(t, "bill.confirmed events.lost bill.confirmed", w.play(step{"till", "tells"}))
+	require.Len(t, fixture.Must(till.Outbox(sales.Place{}, 10)), 3)
+}
+
+func TestACursorMissesNothingThoughTheDeviceHadNotNotedItsEvents(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	unnoted := till.memory.Clone()
+	for _, line := range []string{"till takes r", "phone syncs", "till syncs", "till bills 1.00 named b", "till cancels b", "till tells"} {
+		w.play(strings.Fields(line))
+	}
+	till.memory, unnoted.Rows = unnoted, nil
+	w.play(step{"till", "syncs"})
+	require.Contains(t, w.play(step{"till", "tells"}), "events.lost")
+}
+
+func TestDamageDuringAnAcceptedLossRefusesNoBillUnasked(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	for _, line := range []string{"phone syncs", "till syncs", "backup", "restore", "till hears"} {
+		w.play(strings.Fields(line))
+	}
+	salvage := sales.Salvage(till.memory.Rows)
+	till.memory.Rows = nil
+	require.NoError(t, till.Device.Table(func(t *sales.Table) error { salvage(t); return nil }))
+	require.Equal(t, "pending 0.00", w.play(step{"till", "finds", "a"}))
+	w.play(step{"till", "syncs"})
+	require.Equal(t, "confirmed 9.00", w.play(step{"till", "finds", "a"}))
+}
+
+func TestWhicheverRowIsDamagedEachPaymentKeepsItsOneEvent(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	for _, line := range []string{"till takes r", "till bills 2.00 named b as q2", "phone pays q2", "phone pays shop 1.00", "phone syncs", "till syncs"} {
+		w.play(strings.Fields(line))
+	}
+	confirmed := func(events []member.Event, err error) (ids []string) {
+		require.NoError(t, err)
+		for _, e := range events {
+			if strings.HasSuffix(e.Type, ".confirmed") {
+				ids = append(ids, e.ID)
+			}
+		}
+		return ids
+	}
+	want, whole := confirmed(till.Events(sales.Place{}, 100)), till.memory.Clone()
+	require.Len(t, want, 3)
+	var keys []string
+	require.NoError(t, whole.Rows.View(func(r ordered.Reader) error {
+		for key := range r.Ascend(nil, nil) {
+			keys = append(keys, string(key))
+		}
+		return nil
+	}))
+	for _, key := range keys {
+		damaged := whole.Clone().Rows
+		require.NoError(t, damaged.Update(func(w ordered.Writer) error { w.Delete([]byte(key)); return nil }))
+		salvage := sales.Salvage(damaged)
+		till.memory.Rows = nil
+		require.NoError(t, till.Device.Table(func(t *sales.Table) error { salvage(t); return nil }))
+		w.play(step{"till", "syncs"})
+		require.ElementsMatch(t, want, confirmed(till.Events(sales.Place{}, 100)), "%q", key)
+		require.ElementsMatch(t, want, slices.Compact(slices.Sorted(slices.Values(confirmed(till.Outbox(sales.Place{}, 100))))), "%q", key)
+	}
 }
 
 func TestAShopHearsOfAPaymentWithoutHandingInItsReceiptsOrSpendingItsBudget(t *testing.T) {
@@ -161,7 +258,7 @@ func TestALinkIsReadWholeOrNotAtAll(t *testing.T) {
 		require.Error(t, till.SetWallet(address))
 	}
 	require.NoError(t, till.SetWallet("https://wallet.example"))
-	require.NoError(t, w.client().FetchName(t.Context(), till.Device))
+	fixture.Must(w.client().Exchange(t.Context(), till.Device, client.Plan{Card: true}))
 	bill := fixture.Must(till.Issue("hay", 240_00, "#bill/ & más <b>"))
 	require.True(t, strings.HasPrefix(bill.Link, "https://wallet.example/#bill/"), bill.Link)
 	draft := fixture.Must(w.phones["phone"].Read(bill.Link[:72] + "\r\n" + bill.Link[72:]))

@@ -29,14 +29,16 @@ func (a Account) Order(s sales.Schedule, zone *time.Location) (order sales.Stand
 	if err := a.checkPayable(s); err != nil {
 		return order, false, err
 	}
-	err = a.Device.Table(func(t *sales.Table) (err error) {
-		if order, repeated = t.StandingOrder(s.ID); repeated {
-			if s.First = cmp.Or(s.First, order.First); s != order.Schedule {
-				err = protocol.Errorf(device.NameUsed, "this device has another standing order called %q; cancel that one first, or choose a new name", s.ID)
-			}
-		} else if order, err = draftOrder(t, s, zone); err == nil {
+	others, err := a.Standing()
+	if err != nil {
+		return order, false, err
+	}
+	order, err = a.Device.EditStanding(s.ID, func(t *sales.Table, order *sales.Standing) (err error) {
+		if repeated = order.ID != ""; !repeated {
+			*order, err = draftOrder(t, s, zone, len(others))
 			t.Vouch(order)
-			order, _ = t.StandingOrder(s.ID)
+		} else if s.ID, s.First = order.ID, cmp.Or(s.First, order.First); s != order.Schedule {
+			err = protocol.Errorf(device.NameUsed, "this device has another standing order called %q; cancel that one first, or choose a new name", s.ID)
 		}
 		return err
 	})
@@ -45,8 +47,9 @@ func (a Account) Order(s sales.Schedule, zone *time.Location) (order sales.Stand
 
 // CheckOrder says why Order would refuse a new standing order, if it would.
 func (a Account) CheckOrder(s sales.Schedule, zone *time.Location) error {
-	return cmp.Or(a.checkPayable(s), a.Device.Table(func(t *sales.Table) error {
-		_, err := draftOrder(t, s, zone)
+	others, err := a.Standing()
+	return cmp.Or(err, a.checkPayable(s), a.Device.Table(func(t *sales.Table) error {
+		_, err := draftOrder(t, s, zone, len(others))
 		return err
 	}))
 }
@@ -55,7 +58,7 @@ func (a Account) checkPayable(s sales.Schedule) error {
 	return cmp.Or(CheckID(s.ID), a.Device.Check(device.Bill{To: s.To, Amount: s.Amount, Ref: s.Ref}))
 }
 
-func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location) (sales.Standing, error) {
+func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others int) (sales.Standing, error) {
 	order := sales.Standing{Schedule: s}
 	_, order.Zone = t.Now.Std().In(zone).Zone()
 	today := order.DateAt(t.Now)
@@ -74,34 +77,32 @@ func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location) (sales.St
 		return order, protocol.Errorf(BadSchedule, "the last day must not be before the first")
 	case self.ReceiveOnly:
 		return order, protocol.ReceiveOnly.Err()
-	case len(t.Standing()) >= MaxStanding:
+	case others >= MaxStanding:
 		return order, protocol.Errorf(protocol.TooLarge, "a device has at most %d standing orders; cancel one, or pay a batch instead", MaxStanding)
 	}
 	return order, nil
 }
 
 // Standing lists the device's standing orders.
-func (a Account) Standing() ([]sales.Standing, error) {
-	return device.FromTable(a.Device, (*sales.Table).Standing)
-}
+func (a Account) Standing() ([]sales.Standing, error) { return a.Device.StandingOrders() }
 
 // CancelStanding ends one. What is due on it is not paid.
 func (a Account) CancelStanding(id string) error {
-	return a.editStanding(id, (*sales.Table).DropStanding)
+	return a.editStanding(id, func(_ *sales.Table, s *sales.Standing) { *s = sales.Standing{} })
 }
 
-// ResumeStanding lets one go on after sales.NeedsReview.
+// ResumeStanding lets one go on after sales.NeedsReview or sales.Bounced.
 func (a Account) ResumeStanding(id string) error { return a.editStanding(id, (*sales.Table).Vouch) }
 
-func (a Account) editStanding(id string, edit func(*sales.Table, sales.Standing)) error {
-	return a.Device.Table(func(t *sales.Table) error {
-		order, found := t.StandingOrder(id)
-		if !found {
+func (a Account) editStanding(id string, edit func(*sales.Table, *sales.Standing)) error {
+	_, err := a.Device.EditStanding(id, func(t *sales.Table, order *sales.Standing) error {
+		if order.ID == "" {
 			return protocol.Errorf(UnknownStanding, "this device has no standing order %.100q; each is known only to the device that pays it", id)
 		}
 		edit(t, order)
 		return nil
 	})
+	return err
 }
 
 // An Instalment is one payment of a standing order.
@@ -112,11 +113,13 @@ type Instalment struct {
 	To     protocol.AccountID `json:"to"`
 	Amount protocol.Amount    `json:"amount"`
 
+	try         sales.Try
 	triedBefore bool
 }
 
 // AfterSync pays the standing orders that a sync has shown to be due, and has those payments confirmed. It adds what it learns to the
-// sync's result. It does not fail: an order stays due if it cannot be paid, and the next sync hands over a payment that this one could not.
+// sync's result. It returns the payments that did not come back.
+// It does not fail: an order stays due if it cannot be paid, and the next sync hands over a payment that this one could not.
 func (a Account) AfterSync(ctx context.Context, c *client.Client, r *client.Exchanged) (paid []Instalment) {
 	if r.Refilled {
 		paid, _ = a.PayStanding(ctx, c)
@@ -131,16 +134,37 @@ func (a Account) AfterSync(ctx context.Context, c *client.Client, r *client.Exch
 	} else if status, err := a.Device.Status(); err == nil {
 		r.Synced.Status = status
 	}
+	for _, s := range a.tellUnpaid() {
+		for _, try := range s.Tries {
+			if try.Refusal != protocol.OK {
+				paid = slices.DeleteFunc(paid, func(one Instalment) bool { return one.Seq == try.Seq })
+			}
+		}
+	}
 	return paid
+}
+
+// tellUnpaid makes the events of the orders that could not be paid, and returns all the orders. If it fails, the next sync tries again.
+func (a Account) tellUnpaid() []sales.Standing {
+	orders, err := a.Standing()
+	if err == nil {
+		_ = a.edit(func(t *sales.Table) { t.TellUnpaid(orders) })
+	}
+	return orders
 }
 
 // PayStanding pays each day of each standing order that has come, oldest first, and fetches any credit that it lacks.
 // Only a certified time says that a day has come. An order keeps why it could not be paid.
 func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Instalment, _ error) {
+	orders, err := a.Standing()
+	if len(orders) == 0 {
+		return nil, err
+	}
+	defer a.tellUnpaid()
 	due, err := device.FromTable(a.Device, func(t *sales.Table) (due []Instalment) {
-		for _, s := range t.Standing() {
-			for n := range s.DueBy(t.Heard) {
-				due = append(due, Instalment{ID: s.ID, Day: s.Day(s.Done + n), To: s.To, Amount: s.Amount, triedBefore: n == 0 && s.Why != protocol.OK})
+		for _, s := range orders {
+			for n, try := range s.DueBy(t.Heard) {
+				due = append(due, Instalment{ID: s.ID, Day: s.Day(try.Day), To: s.To, Amount: s.Amount, try: try, triedBefore: n == 0 && s.Why != protocol.OK})
 			}
 		}
 		return due
@@ -177,8 +201,8 @@ func (a Account) couldFetch(amount protocol.Amount) bool {
 // saved with it, so it is made once even if the program dies before the order is brought up to date.
 func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 	a.Device.Together(func(d *device.Device) {
-		ifNext := func(work func(*sales.Table, sales.Standing)) error {
-			return Account{d}.editStanding(one.ID, func(t *sales.Table, s sales.Standing) {
+		ifNext := func(work func(*sales.Table, *sales.Standing)) error {
+			return Account{d}.editStanding(one.ID, func(t *sales.Table, s *sales.Standing) {
 				if s.Next == one.Day && s.To == one.To && s.Amount == one.Amount {
 					work(t, s)
 				}
@@ -186,7 +210,7 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 		}
 		var bills []device.Bill
 		var vouched bool
-		refusal = ifNext(func(t *sales.Table, s sales.Standing) {
+		refusal = ifNext(func(t *sales.Table, s *sales.Standing) {
 			bills, vouched = []device.Bill{{To: s.To, Amount: s.Amount, Ref: s.Ref}}, t.Vouched(s)
 		})
 		if refusal != nil || bills == nil {
@@ -194,19 +218,30 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 		} else if refusal = protocol.Errorf(sales.NeedsReview, "the order must be reviewed"); vouched {
 			refusal = one.pay(d, bills)
 		}
-		if lastTry || !client.DoesNotFit(refusal) {
-			refusal = errors.Join(refusal, ifNext(func(t *sales.Table, s sales.Standing) { t.Tried(s, protocol.CodeOf(refusal)) }))
+		if refusal == nil {
+			refusal = ifNext(func(_ *sales.Table, s *sales.Standing) { s.Paid(one.try) })
+		} else if lastTry || !client.DoesNotFit(refusal) {
+			refusal = errors.Join(refusal, ifNext(func(_ *sales.Table, s *sales.Standing) { s.Failed(protocol.CodeOf(refusal)) }))
 		}
 	})
 	return refusal
 }
 
+// pay names the payment for its order, payee and day, and for how many before it came back.
 func (one *Instalment) pay(d *device.Device, bills []device.Bill) error {
-	saved, err := d.PayBatch(fmt.Sprintf("\x00standing %q %s %s", one.ID, one.To, one.Day), bills)
-	if err == nil && saved.Repeated.IsZero() {
-		one.Seq = saved.Payments[0].Seq
-	} else if protocol.CodeOf(err) == device.NameUsed { // an earlier order of this name has paid that day
-		return nil
+	name := fmt.Sprintf("\x00standing %q %s %s %d", one.ID, one.To, one.Day, one.try.Earlier)
+	if _, _, err := d.PaidAs(device.Name{Text: name}); protocol.CodeOf(err) == device.Bounced { // an earlier order of this name made it
+		one.try.Earlier++
+		return one.pay(d, bills)
 	}
-	return err
+	saved, err := d.PayBatch(name, bills)
+	if protocol.CodeOf(err) == device.NameUsed { // an earlier order of this name has paid that day
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if one.try.Seq = saved.Payments[0].Seq; saved.Repeated.IsZero() {
+		one.Seq = one.try.Seq
+	}
+	return nil
 }

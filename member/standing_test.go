@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
@@ -18,14 +20,19 @@ import (
 func (w *world) stand(p *phone, s step) (said []string, err error) {
 	switch s[1] {
 	case "orders":
-		_, repeated, err := p.Order(sales.Schedule{ID: s.after("named"), To: w.accounts[s[2]], Amount: s.amount(), Every: s.after("every")}, time.UTC)
+		_, repeated, err := p.Order(sales.Schedule{ID: s.after("named"), To: cmp.Or(w.accounts[s[2]], protocol.AccountID(len(w.accounts)+1)), Amount: s.amount(), Every: s.after("every")}, time.UTC)
 		return []string{map[bool]string{true: "repeated"}[repeated && err == nil]}, err
 	case "stops":
 		return nil, p.CancelStanding(s[2])
 	case "resumes":
 		return nil, p.ResumeStanding(s[2])
 	}
-	paid, err := p.PayStanding(w.Context(), w.client())
+	var paid []member.Instalment
+	if s[len(s)-1] == "confirming" {
+		paid = p.AfterSync(w.Context(), w.client(), &client.Exchanged{Refilled: true})
+	} else {
+		paid, err = p.PayStanding(w.Context(), w.client())
+	}
 	for _, one := range paid {
 		said = append(said, one.ID)
 	}
@@ -90,16 +97,16 @@ func TestAStandingOrderThatIsKilledAnywherePaysEachDayOnce(t *testing.T) {
 	})
 }
 
-func TestAnOldTableBringsBackNoOrderUnaskedAndPaysNoDayTwice(t *testing.T) {
+func TestAnOldTableBringsBackNoOrderAndPaysNoDayTwice(t *testing.T) {
 	w := newWorld(t)
 	office, _ := w.payroll()
 	w.play(strings.Fields("office orders ben 10.00 every day named rent"))
+	w.play(strings.Fields("office orders ben 1.00 every day named milk"))
 	old := office.memory.Clone().Rows
 	for _, line := range []string{"office honours", "office stops rent", "wait 24h", "office syncs"} {
 		w.play(strings.Fields(line))
 	}
 	office.memory.Rows = old
-	require.Equal(t, "2 of rent needs_review", w.play(step{"office", "honours"}))
-	w.play(step{"office", "resumes", "rent"})
-	require.Equal(t, "rent", w.play(step{"office", "honours"}))
+	require.Equal(t, "milk", w.play(step{"office", "honours"}))
+	require.Equal(t, "unknown_standing_order", w.play(step{"office", "resumes", "rent"}))
 }

@@ -64,7 +64,9 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 	case "copied":
 		w.phones[name] = &phone{memory: p.memory.Clone()}
 	case "wiped":
-		p.memory.Rows = nil
+		if p.memory.Rows = nil; slices.Contains(s, "copies") {
+			p.memory.Bills = nil
+		}
 	case "clock":
 		p.skew = fixture.Must(time.ParseDuration(s[2]))
 	case "window":

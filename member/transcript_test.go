@@ -60,6 +60,7 @@ type phone struct {
 	skew   time.Duration
 	window int
 	told   sales.Place
+	had    []string // the ids of the events up to there
 }
 
 func (p *phone) restart() *device.Memory {

@@ -91,8 +91,12 @@ func (h *tiring) Update(f func(ordered.Writer) error) error {
 func (f *frozenTill) open(writes int) (member.Account, *tiring) {
 	storage := folder.Open(f.dir)
 	home := &tiring{storage, storage, writes}
+	return f.openIn(home), home
+}
+
+func (f *frozenTill) openIn(home device.Home) member.Account {
 	config := device.Config{Roster: fixture.Must(protocol.NewRoster(f.Charter)), Now: func() time.Time { return f.Now }}
-	return member.Account{Device: fixture.Must(device.Open(home, config))}, home
+	return member.Account{Device: fixture.Must(device.Open(home, config))}
 }
 
 func (f *frozenTill) show(a member.Account, name string) (member.Verdict, error) {
@@ -203,4 +207,85 @@ func TestTheFrozenTillKnowsWhatItHasCountedThoughItsHistoryWasDeleted(t *testing
 	require.NoError(t, os.RemoveAll(filepath.Join(f.dir, "history")))
 	a, _ := f.open(math.MaxInt)
 	require.Equal(t, member.NotNew, fixture.Must(f.show(a, "counted")).Outcome)
+}
+
+// A cramped folder's disk is full once its table has any rows.
+type cramped struct {
+	device.Home
+	device.Upgradable
+	roomy  bool
+	copies int // of its history, that were begun
+}
+
+type crampedStore struct{ ordered.Replaceable }
+
+func (f *frozenTill) openCramped() (member.Account, *cramped) {
+	storage := folder.Open(f.dir)
+	home := &cramped{Home: storage, Upgradable: storage}
+	return f.openIn(home), home
+}
+
+func (h *cramped) OldList(name string) ([][]byte, error) {
+	if name == "dates" {
+		h.copies++
+	}
+	return h.Upgradable.OldList(name)
+}
+
+func (h *cramped) Store() ordered.Store {
+	if h.roomy {
+		return h.Home.Store()
+	}
+	return crampedStore{h.Home.Store().(ordered.Replaceable)}
+}
+
+func (s crampedStore) Update(f func(ordered.Writer) error) error {
+	return errors.Join(s.Replaceable.Update(f), s.View(func(r ordered.Reader) error {
+		for range r.Ascend(nil, nil) {
+			return errFull
+		}
+		return nil
+	}))
+}
+
+func TestAnUpgradeThatFillsTheDiskGivesTheRoomBack(t *testing.T) {
+	f := copyFrozenTill(t)
+	a, _ := f.openCramped()
+	_, err := a.Device.Receipts()
+	require.ErrorIs(t, err, errFull)
+	require.NoFileExists(t, filepath.Join(f.dir, folder.TableName))
+	f.expectWhole()
+}
+
+func TestAnUpgradeBeginsAgainThoughItsUnfinishedTableIsDamaged(t *testing.T) {
+	f := copyFrozenTill(t)
+	require.NoError(t, os.WriteFile(filepath.Join(f.dir, folder.TableName), make([]byte, 1<<16), 0o600))
+	a, home := f.openCramped()
+	home.roomy = true
+	fixture.Must(a.Device.Receipts())
+	f.expectWhole()
+}
+
+func TestATillWithNoRoomDoesNotCopyItsHistoryForEachPayment(t *testing.T) {
+	for name, retry := range map[string]func(*frozenTill, member.Account){
+		"for a receipt":  func(f *frozenTill, a member.Account) { fixture.Must(f.show(a, "untold")) },
+		"after a minute": func(f *frozenTill, a member.Account) { f.Now = f.Now.Add(time.Minute) },
+	} {
+		f := copyFrozenTill(t)
+		a, home := f.openCramped()
+		before := fixture.Must(a.Device.Status())
+		for _, ref := range []string{"rent", "hay", "oats"} {
+			draft := member.Draft{Bill: device.Bill{To: 2, Amount: 1, Ref: ref, Single: true}, Note: ref}
+			fixture.Must(a.Pay(t.Context(), nil, device.Name{Text: ref}, draft))
+			_, err := a.Pay(t.Context(), nil, device.Name{Text: ref + " again"}, draft)
+			fixture.WantCode(t, err, device.AlreadyPaid)
+		}
+		require.Equal(t, 2, home.copies, "one to the disk, and one to memory")
+
+		home.roomy = true
+		retry(f, a)
+		after := fixture.Must(a.Device.Status())
+		require.Equal(t, []any{before.Saved + 3, before.Waiting}, []any{after.Saved, after.Waiting})
+		require.NoDirExists(t, filepath.Join(f.dir, "history"), name)
+	}
 }

@@ -45,6 +45,9 @@ func OriginOf(ledger Hash, name string, recovery PublicKey) Origin {
 // ParseAccount reads an account number, ignoring spaces and hyphens.
 func ParseAccount(s string) (AccountID, error) {
 	digits := strings.ReplaceAll(strings.ReplaceAll(s, " ", ""), "-", "")
+	if groups, _ := groupsIn(digits); groups != nil { // a spreadsheet has taken it for a quantity
+		digits = strings.Join(groups, "")
+	}
 	n, err := strconv.ParseUint(digits, 10, 64)
 	if err != nil || n/100 < numberBase || n/100-numberBase > math.MaxUint32 {
 		return 0, Errorf(BadAccountNumber, "%q is not an account number; one looks like %s", s, AccountID(1))

@@ -47,6 +47,7 @@ const (
 	ReopenAccount    ActionKind = "reopen_account" // under a number that an accepted loss has left vacant
 	RegainDevice     ActionKind = "regain_device"  // likewise
 	MoveIn           ActionKind = "move_in"        // OpenAccounts, with balances and old numbers
+	UndoMove         ActionKind = "undo_move"      // whose books are only partly in
 	RenameAccount    ActionKind = "rename_account"
 
 	AppointBookkeeper ActionKind = "appoint_bookkeeper" // a key that reads one account, and can do nothing else
@@ -201,6 +202,10 @@ var ActionSpecs = []ActionSpec{{
 	Kind: RegainDevice, Since: 2, fields: []field{accountField, deviceField, keyField, nameField, receiveOnlyField, standingField}, By: ByRecoveryKey, says: sayRegaining,
 }, {
 	Kind: MoveIn, Since: 2, fields: []field{booksField}, By: ByClerk, says: sayMoveIn, lists: listMoveIn,
+}, {
+	Kind: UndoMove, Since: 2, says: func(*Action) Sentence {
+		return Sentence{"undo the import of balances that is not finished: give back its debts, close the accounts that it has opened, and free their old numbers"}
+	},
 }, {
 	Kind: RenameAccount, Since: 2, fields: []field{accountField, nameField}, Button: "Correct the name",
 	says: func(a *Action) Sentence { return Sentence{"change the name of ", a.Account, " to ", quoted(a.Name)} },

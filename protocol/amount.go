@@ -33,12 +33,9 @@ func ParseAmount(s string) (Amount, error) {
 	if i := strings.LastIndexAny(whole, ".,"); i >= 0 && len(whole)-i <= len(".00") {
 		whole, point, cents = whole[:i], whole[i:i+1], whole[i+1:]
 	}
-	if i := strings.IndexAny(whole, groupMarks); i >= 0 {
-		mark, _ := utf8.DecodeRuneInString(whole[i:])
-		if groups := strings.Split(whole, string(mark)); string(mark) != point && areGroups(groups) {
-			if whole = strings.Join(groups, ""); len(groups) == 2 && point == "" && (mark == '.' || mark == ',') {
-				return 0, Errorf(BadAmount, "%q could be thousands or decimals; write it like %s or %s.%.2s", s, whole, groups[0], groups[1])
-			}
+	if groups, mark := groupsIn(whole); groups != nil && mark != point {
+		if whole = strings.Join(groups, ""); len(groups) == 2 && point == "" && (mark == "." || mark == ",") {
+			return 0, Errorf(BadAmount, "%q could be thousands or decimals; write it like %s or %s.%.2s", s, whole, groups[0], groups[1])
 		}
 	}
 	if !isDigits(whole + cents) {
@@ -61,6 +58,17 @@ func ParseSignedAmount(s string) (Amount, error) {
 		}
 	}
 	return ParseAmount(strings.TrimPrefix(s, "+"))
+}
+
+// groupsIn returns the groups of a whole number's digits and the mark between them, or nil if they are not grouped.
+func groupsIn(number string) (groups []string, mark string) {
+	if i := strings.IndexAny(number, groupMarks); i >= 0 {
+		r, _ := utf8.DecodeRuneInString(number[i:])
+		if groups = strings.Split(number, string(r)); areGroups(groups) {
+			return groups, string(r)
+		}
+	}
+	return nil, ""
 }
 
 // areGroups reports whether digits are grouped in threes, or as in India: in twos, before the last three.

@@ -27,10 +27,13 @@ func (a *Answer) Encode() []byte { return encode(a.walk) }
 func DecodeAnswer(b []byte) (*Answer, error) { return decodeAs(b, (*Answer).walk) }
 
 // Body returns what was found for q as the bytes that nodes sign. They are the same on every honest node.
-func (q *Query) Body(found *View) []byte {
+func (q *Query) Body(found *View) []byte { return q.BodyIn(nil, found) }
+
+// BodyIn is Body, and may use the memory of room.
+func (q *Query) BodyIn(room []byte, found *View) []byte {
 	switch q.Kind {
 	case QueryUpdate:
-		return found.Update().Encode()
+		return found.Update().appendTo(room[:0])
 	case QueryName:
 		return []byte(found.Names[q.Account])
 	}

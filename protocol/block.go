@@ -9,6 +9,20 @@ import (
 // A Block is one height as the archive keeps it: just enough to arrive at the
 // same outcome again. Commands that changed nothing are left out, so rubbish
 // and replays take no room on disk.
+//
+// In the notation of docs/protocol.md, where a root of zeros is left out:
+//
+//	block = n version, n epoch, n height, n time, opt([32] results root), opt([32] idle), [8] roll,
+//	        list(bytes) kept commands, list([32]) tail keys
+//
+// The results of the kept commands, with the handover last, make one [Tree], and those of the others make a second,
+// whose root is idle. The results root is H(0x01, first root, idle), or the root of whichever tree is not empty, or zeros.
+// There is a [TailKey] for each kept hand-in, and each hand-in inside a kept accusation.
+//
+// The outcome's link is the first 24 bytes of H(T("link", previous outcome's hash, idle, list([32]) tail keys, the H of
+// each kept command)). Before height 1, the ledger's id stands for the previous hash, and its first 8 bytes for the roll.
+// A block that opens an account, adds a device or resumes the ledger after a loss makes a new roll: the first 8 bytes of
+// the hash that its outcome would have with a roll of zeros.
 type Block struct {
 	Epoch    uint32
 	Height   uint64

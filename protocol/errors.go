@@ -134,7 +134,7 @@ var verdicts = []struct {
 	{Malformed, "that is malformed: it cannot be read, or it names a block that there has not been"},
 	{KeyContested, "the stewards have lately tried to replace this account's recovery key, so for up to 30 days only they can; ask them"},
 	{Unbalanced, "the opening balances do not add up to zero, so this part of them was not taken"},
-	{AlreadyImported, "an account has one of these old numbers already, or another import of balances must be finished first"},
+	{AlreadyImported, "these books or one of their old numbers have moved in already, or another import of balances must first be finished or undone"},
 }
 
 // Err explains a verdict of the ledger, or NewerVersion. It is nil for OK and Repeated.

@@ -44,6 +44,11 @@ func (m *Manifest) Hash(ledger Hash) Hash { return HashOf(m.message(ledger)) }
 
 // A Snapshot is a manifest with the votes of one epoch's nodes, in rising order. That may be a later epoch than its outcome's.
 // It is only to be believed once Roster.VerifySnapshot has passed it.
+//
+// In the notation of docs/protocol.md, each vote signs T("manifest", manifest) under the id of the snapshot's epoch:
+//
+//	manifest = n format, outcome, [32] previous outcome's hash, n size, list([32]) the H of each piece
+//	snapshot = n version, manifest, n epoch, list(vote)
 type Snapshot struct {
 	Manifest
 	Epoch uint32

@@ -14,6 +14,9 @@ import (
 // MaxMemberNoBytes bounds the number that a member had in the old books.
 const MaxMemberNoBytes = 32
 
+// MoveStep is how many accounts of a move one block pays or closes, so that no sync waits long behind it.
+const MoveStep = 4096
+
 // MemberNoKey is the same for two ways of writing an old number. It leaves out the zeros in front, which a spreadsheet drops.
 // It lowers only A to Z, since all nodes must agree on it whatever their version of Unicode.
 func MemberNoKey(memberNo string) string {
@@ -34,11 +37,14 @@ func HasMemberNos(members []Opening) bool {
 type Books struct {
 	ID   ShortHash `json:"id"`
 	Rows uint64    `json:"rows"`
+	// Ref is what the stewards call the old books, and may be empty for a ledger's first. The ledger takes one list
+	// under each, since nothing in two lists can show that they are not the same members, sorted or spelt otherwise.
+	Ref string `json:"ref,omitzero"`
 }
 
-// BooksOf names a list by what the old books say of it, and not by its keys, so that nobody can bring the same list twice.
+// BooksOf names a list by what the old books say of it, and not by its keys, so that anyone who has the list can finish it.
 // A list with no balance has the zero Books.
-func BooksOf(members []Opening) Books {
+func BooksOf(members []Opening, ref string) Books {
 	hasBalance := false
 	rows := encode(func(c *codec.Codec) {
 		for _, m := range members {
@@ -49,7 +55,7 @@ func BooksOf(members []Opening) Books {
 	if !hasBalance {
 		return Books{}
 	}
-	return Books{HashOf(rows).ShortHash(), uint64(len(members))}
+	return Books{HashOf(rows).ShortHash(), uint64(len(members)), ref}
 }
 
 // PartName is the name, as Action.Identity gives it, of the part that begins at a row.
@@ -57,8 +63,14 @@ func (b Books) PartName(first uint64) ShortHash {
 	return HashOf(encode((&Action{Kind: MoveIn, Books: b, First: first}).walk)).ShortHash()
 }
 
-// EndName is the name that the ledger uses up once it has paid every balance above zero.
-func (b Books) EndName() ShortHash { return b.PartName(b.Rows) }
+// RefName is the name that the ledger uses up with the first part that it takes. Its terms are the ID.
+func (b Books) RefName() ShortHash { return Books{Ref: b.Ref}.PartName(1) }
+
+// UndoneName is the name that the ledger uses up if the stewards undo the move.
+func (b Books) UndoneName() ShortHash { return Books{Ref: b.Ref}.PartName(2) }
+
+// EndName is the name that the ledger uses up once it has paid every balance above zero. It is the same under any Ref.
+func (b Books) EndName() ShortHash { return Books{ID: b.ID, Rows: b.Rows}.PartName(b.Rows) }
 
 // SumBalances adds up those below zero and those above it. Each sum stops short of overflow.
 func SumBalances(members []Opening) (debts, credits Amount) {
@@ -80,6 +92,7 @@ func booksField(a *Action, c *codec.Codec) {
 	c.Fixed(a.Books.ID[:])
 	codec.Number(c, &a.Books.Rows)
 	codec.Number(c, &a.First)
+	walkText(c, &a.Books.Ref, MaxNameBytes)
 	codec.List(c, &a.Openings, MaxOpenings, (*Opening).walkMoved)
 	c.Require(len(a.Openings) > 0, "the order opens no account")
 	if debts, credits := SumBalances(a.Openings); a.Books != (Books{}) || a.First > 0 || debts > 0 || credits > 0 {
@@ -91,6 +104,9 @@ func sayMoveIn(a *Action) Sentence {
 	s := sayOpenings(a)
 	if debts, credits := SumBalances(a.Openings); debts > 0 || credits > 0 {
 		s = append(s, ". The opening balances come to ", credits, " above zero and ", debts, " below")
+	}
+	if a.Books.Ref != "" {
+		s = append(s, ". They are from the books ", quoted(a.Books.Ref), ", and come on top of any that have moved in before")
 	}
 	return s
 }

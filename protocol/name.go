@@ -86,7 +86,8 @@ type Names map[AccountID]string
 
 func (names *Names) walk(c *codec.Codec) {
 	var previous AccountID
-	accounts := slices.Sorted(maps.Keys(*names))
+	accounts := slices.AppendSeq(make([]AccountID, 0, len(*names)), maps.Keys(*names))
+	slices.Sort(accounts)
 	codec.List(c, &accounts, MaxPage, func(id *AccountID, c *codec.Codec) {
 		codec.Step(c, id, previous)
 		name := (*names)[*id]

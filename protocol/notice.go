@@ -14,6 +14,8 @@ type Notice struct {
 	Began   Time // when it began to keep readers waiting
 	Stopped Time // when a device was last barred or reported lost
 	Busy    bool // even a read that does not wait for the end of a rush must wait for its turn
+	Full    bool // in this rush it has lately had no seat for a device, each of whose returns costs a handshake
+	Laden   bool // its commands are slow, because there are many
 	Endorsement
 }
 
@@ -22,6 +24,8 @@ func (n *Notice) walkSigned(c *codec.Codec) {
 	codec.Number(c, &n.Began)
 	codec.Number(c, &n.Stopped)
 	c.Flag(&n.Busy)
+	c.Flag(&n.Full)
+	c.Flag(&n.Laden)
 }
 
 func (n *Notice) walk(c *codec.Codec) {
@@ -58,7 +62,7 @@ func DecodeNotices(b []byte) (Notices, error) {
 }
 
 // VerifyNotices checks that f+1 nodes of the newest committee have each signed a notice, and returns what an honest one among
-// them must have said: a Time that is no later than that node's, a Began and a Stopped that are no earlier, and Busy only if all are.
+// them must have said: a Time that is no later than that node's, a Began and a Stopped that are no earlier, and each flag only if all have it.
 func (r *Roster) VerifyNotices(raw []byte) (agreed Notice, _ error) {
 	all, err := DecodeNotices(raw)
 	if err != nil {
@@ -66,13 +70,16 @@ func (r *Roster) VerifyNotices(raw []byte) (agreed Notice, _ error) {
 	} else if need := r.Committee().F() + 1; len(all) != need {
 		return Notice{}, Errorf(BadProof, "%d nodes have given notice, and it takes %d", len(all), need)
 	}
-	agreed = Notice{Time: all[0].Time, Busy: true}
+	agreed = Notice{Time: all[0].Time, Busy: true, Full: true, Laden: true}
 	for i, n := range all {
 		repeated := slices.ContainsFunc(all[:i], func(other Notice) bool { return other.Key == n.Key })
 		if repeated || r.Committee().Index(n.Key) < 0 || !r.memory.signed(n.Key, n.message(r.Ledger), n.Signature) {
 			return Notice{}, Errorf(BadSignature, "the notices are not signed by different nodes of the committee")
 		}
-		agreed = Notice{Time: min(agreed.Time, n.Time), Began: max(agreed.Began, n.Began), Stopped: max(agreed.Stopped, n.Stopped), Busy: agreed.Busy && n.Busy}
+		agreed = Notice{
+			Time: min(agreed.Time, n.Time), Began: max(agreed.Began, n.Began), Stopped: max(agreed.Stopped, n.Stopped),
+			Busy: agreed.Busy && n.Busy, Full: agreed.Full && n.Full, Laden: agreed.Laden && n.Laden,
+		}
 	}
 	return agreed, nil
 }

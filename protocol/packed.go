@@ -149,10 +149,12 @@ func packEntries(plain []byte) (b []byte) {
 	return b
 }
 
-// UnpackEntries returns the Data of a segment of count entries that was packed. It leaves Entry.Check to the caller.
-func UnpackEntries(packed []byte, count int) (plain []byte, err error) {
+// UnpackedSize is enough for UnpackEntries, unless the entries are unusual.
+func UnpackedSize(packed []byte, count int) int { return 2*len(packed) + 6*min(count, len(packed)) }
+
+// UnpackEntries appends to plain the Data of a segment of count entries that was packed. It leaves Entry.Check to the caller.
+func UnpackEntries(plain, packed []byte, count int) (_ []byte, err error) {
 	var p packing
-	plain = make([]byte, 0, 2*len(packed)+6*min(count, len(packed)))
 	for range count {
 		head, n := codec.Uvarint(packed)
 		step, m := codec.Uvarint(packed[n:])
@@ -237,7 +239,7 @@ func (s *Segment) walkPacked(c *codec.Codec) {
 		packed = packEntries(s.Data)
 	}
 	if c.Bytes(&packed, MaxCommandBytes); c.Reading() && c.Err() == nil {
-		plain, err := UnpackEntries(packed, s.Count)
+		plain, err := UnpackEntries(make([]byte, 0, UnpackedSize(packed, s.Count)), packed, s.Count)
 		s.Data, s.Packed = plain, packed
 		c.Fail(err)
 	}

@@ -105,3 +105,27 @@ func TestANodeFollowsEntriesOfEverySizeToTheDevicesHead(t *testing.T) {
 	}
 	require.Equal(t, log.Head(log.Last()), fixture.Must(version2().Verify(log.PackedSync(1, log.Last(), Request{}))).Head)
 }
+
+func FuzzPackedEntriesHaveOneEncodingAndUnpackToLittle(f *testing.F) {
+	log := shapesLog()
+	for last := range log.Last() {
+		s := fixture.Must(DecodeCommand(coop.Ledger, log.PackedSync(max(last, 3)-2, last+1, Request{}))).Sync.Segment
+		f.Add(s.Packed, uint8(s.Count))
+	}
+	f.Fuzz(func(t *testing.T, packed []byte, count uint8) {
+		plain, err := UnpackEntries(nil, packed, int(count))
+		if err != nil {
+			return
+		}
+		require.LessOrEqual(t, len(plain), 6*len(packed))
+		segment, sound := Segment{Device: 1, First: 1, Count: int(count), Data: plain}, []Entry(nil)
+		for _, e := range segment.All() {
+			sound = append(sound, e)
+		}
+		if len(sound) >= int(count) {
+			require.Equal(t, NewSegment(1, 1, Hash{}, sound), segment)
+			raw := Command{Sync: &Sync{Segment: segment, Packed: true}}.Encode(coop.Ledger)
+			require.True(t, bytes.Equal(packed, fixture.Must(DecodeCommand(coop.Ledger, raw)).Sync.Segment.Packed))
+		}
+	})
+}

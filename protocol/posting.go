@@ -63,13 +63,18 @@ func ReadPosting(b []byte) (p Posting, rest []byte, err error) {
 func (p *Posting) Bounces(e *Entry) bool { return e.To >= p.Accounts }
 
 // Lines yields the movements of money in the posting, as statements show them.
-func (p *Posting) Lines() iter.Seq[Line] {
+func (p *Posting) Lines() iter.Seq[Line] { return p.lines(false) }
+
+// PeekLines is Lines for a run that has been verified. The lines' texts share its memory, as with PeekEntry.
+func (p *Posting) PeekLines() iter.Seq[Line] { return p.lines(true) }
+
+func (p *Posting) lines(peek bool) iter.Seq[Line] {
 	return func(yield func(Line) bool) {
 		if p.Run.Device == 0 {
 			yield(Line{Kind: p.Kind, From: p.Account, To: p.To, Amount: p.Amount, Ref: p.Ref, Time: p.Time.Std().Unix(), Height: p.Height, Confirmed: p.Time})
 			return
 		}
-		for seq, e := range p.Run.All() {
+		for seq, e := range p.Run.entries(peek) {
 			line := p.SpendLine(seq, &e)
 			if !yield(line) {
 				return

@@ -182,6 +182,16 @@ func TestAMistypedAccountNumberIsCaught(t *testing.T) {
 	}
 }
 
+func TestAnAccountsNumberIsReadAsASpreadsheetGroupsIt(t *testing.T) {
+	for _, text := range []string{"10,000,119", "10.000.119", "10\u00a0000\u00a0119", "10'000'119", "1,00,00,119"} {
+		require.Equal(t, AccountID(1), fixture.Must(ParseAccount(text)))
+	}
+	for _, amount := range []string{"100001.19", "100,001.19", "10,000.119"} {
+		_, err := ParseAccount(amount)
+		fixture.WantCode(t, err, BadAccountNumber)
+	}
+}
+
 func TestAmountsAreReadAsPeopleTypeThem(t *testing.T) {
 	for text, want := range map[string]Amount{
 		"12": 1200, "12.5": 1250, "0.07": 7, "10000000000000": MaxAmount,

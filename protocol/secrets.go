@@ -37,7 +37,8 @@ func SecretsOf(list ...SealSecret) Secrets {
 	return secrets
 }
 
-// A wrapped secret is its public half, then the secret under a mask.
+// A wrapped secret is its public half, then the secret under a mask. In the notation of docs/protocol.md, the mask is
+// H(T("seal-secret", seal_key, box_key)), taken with the X25519 agreement of those keys in the place of the ledger's id.
 const wrappedBytes = len(PublicKey{}) + len(SealSecret{})
 
 // WrapFor returns the secrets so that only one node can read them, for its Node.SealSecret. It draws nothing

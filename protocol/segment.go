@@ -33,12 +33,19 @@ func (s *Segment) Last() uint64 { return s.First + uint64(s.Count) - 1 }
 
 // All yields each entry with its sequence number. It stops at one that cannot
 // be read, which a verified segment does not have.
-func (s *Segment) All() iter.Seq2[uint64, Entry] {
+func (s *Segment) All() iter.Seq2[uint64, Entry] { return s.entries(false) }
+
+func (s *Segment) entries(peek bool) iter.Seq2[uint64, Entry] {
 	return func(yield func(uint64, Entry) bool) {
 		var e Entry
 		var err error
 		for seq, b := s.First, s.Data; len(b) > 0; seq++ {
-			if b, err = ReadEntry(b, &e); err != nil || !yield(seq, e) {
+			if peek {
+				b, err = PeekEntry(b, &e)
+			} else {
+				b, err = ReadEntry(b, &e)
+			}
+			if err != nil || !yield(seq, e) {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"sync"
 
@@ -143,7 +144,9 @@ func (m *Movement) walk(c *codec.Codec) {
 }
 
 // Encode returns the update's bytes, which are the same on every honest node.
-func (u *Update) Encode() []byte {
+func (u *Update) Encode() []byte { return u.appendTo(nil) }
+
+func (u *Update) appendTo(b []byte) []byte {
 	about := 600 + 350*len(u.Account.Devices) + 48*len(u.News) + 24*len(u.Names) + len(u.Fates)/4
-	return codec.Append(make([]byte, 0, about), u.walk)
+	return codec.Append(slices.Grow(b, about), u.walk)
 }

@@ -33,13 +33,16 @@ const (
 // Signing and confirming seven million payments would take hours. So the payers of its past are made up: their requests,
 // receipts, answers and lines go through the table as real ones do, but no signature is checked and the ledger never sees them.
 type agedTill struct {
-	b      *testing.B
+	b      testing.TB
 	ledger *ledgertest.Committee
 	me     protocol.Result
 	db     *database
 	dir    string
 	folder *folder.Storage
 	sizes  []int // of its pages, after each 30 days
+
+	device   *device.Device
+	noSignal bool
 }
 
 // A tillHome has its folder's stamp, so that the copy there counts as the original.
@@ -52,7 +55,7 @@ type tillHome struct {
 func (h tillHome) Store() ordered.Store { return h.store }
 func (h tillHome) Stamp() int64         { return h.stamp }
 
-func ageTill(b *testing.B, days int) *agedTill {
+func ageTill(b testing.TB, days int) *agedTill {
 	var behind atomic.Int64
 	behind.Store(int64(days) * int64(24*time.Hour))
 	now := func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
@@ -88,6 +91,7 @@ func ageTill(b *testing.B, days int) *agedTill {
 		}
 	}
 	fixture.Must(link.Exchange(b.Context(), till, client.Plan{Lines: client.NewestLines, Card: true}))
+	t.device = till
 	return t
 }
 

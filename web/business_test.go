@@ -6,6 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	own "ferrowmere.coop/tallyline/member"
 )
 
 func TestLong_TheWalletAsksBeforeItPaysTheSameAgain(t *testing.T) {
@@ -112,4 +116,32 @@ func TestLong_AStandingOrderIsPaidOnceWhenTheWalletHasSignalAndSaysSoIfItIsNot(t
 	ada.allConfirmed()
 	require.NotContains(t, ada.Text(), "not paid yet")
 	require.Len(t, c.Statement(mill), 1)
+}
+
+func TestLong_AStandingOrderThatComesBackIsShownAsUnpaid(t *testing.T) {
+	ada := readyMember(t, up(t), "Ada", 100_00)
+	ada.Press("Pay", "Standing orders", "New standing order")
+	ada.Type("Account number", "19000070")
+	ada.Type("Amount", "60")
+	ada.Press("Continue", "Start, and pay today")
+	ada.See("Not paid")
+	ada.Press("19000070")
+	ada.inspectInBothLanguages("standing-order-bounced", "the money came back", "el dinero ha vuelto")
+}
+
+func TestLong_AWalletAsksAgainAboutALinkWhenPayIsPressed(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada", 400_00)
+	till, tablet := c.AddDevice(c.OpenAccount("Mill", 0).Account, "", 1_00), c.AddDevice(ada.key.Account, "Tablet", 60_00)
+	request := fixture.Must(till.Invoice(25_00))
+	link := own.Link(ada.Eval(`() => location.origin + location.pathname`), request)
+	ada.Page = ada.phone.Open(link)
+	ada.See("Pay 25.00")
+	ada.Until("its sync to end", `async () => (await import("/wallet/sync.js")).betweenSyncs(async () => true)`)
+	fixture.Must(tablet.Spend(fixture.Must(device.ParseInvoice(c.Roster.Ledger, request))))
+	c.Sync(tablet)
+	ada.Press("Pay 25.00")
+	ada.See("See your history")
+	ada.inspectInBothLanguages("bill-paid-elsewhere", "See your history", "historial")
+	require.Len(t, c.Statement(ada.key.Account), 1)
 }

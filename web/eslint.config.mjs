@@ -6,8 +6,7 @@ import globals from "globals";
 export default [
   { ignores: ["built"] },
   js.configs.recommended,
-  {
-    languageOptions: { globals: { ...globals.browser, ...globals.serviceworker, Go: "readonly" } },
-    rules: { "no-unused-vars": ["error", { argsIgnorePattern: "^_" }] },
-  },
+  { rules: { "no-unused-vars": ["error", { argsIgnorePattern: "^_" }] } },
+  { ignores: ["examples/**"], languageOptions: { globals: { ...globals.browser, ...globals.serviceworker, Go: "readonly" } } },
+  { files: ["examples/**/*.mjs"], languageOptions: { globals: globals.nodeBuiltin } },
 ];

@@ -34,7 +34,7 @@ import (
 // frozenIn names the wallets of testdata/frozen/wallets, and the browser that wrote each.
 var frozenIn = map[string]string{"stall": "Chromium", "ada": "Firefox", "staff": "WebKit"}
 
-func readFrozen(t *testing.T, name string, into any) {
+func readFrozen(t testing.TB, name string, into any) {
 	file := fixture.Must(os.Open("../testdata/frozen/wallets/" + name + ".json.gz"))
 	defer file.Close()
 	require.NoError(t, json.NewDecoder(fixture.Must(gzip.NewReader(file))).Decode(into))
@@ -45,7 +45,7 @@ type frozenLedger struct {
 	texts map[string]string
 }
 
-func replayFrozen(t *testing.T) frozenLedger {
+func replayFrozen(t testing.TB) frozenLedger {
 	var frozen struct {
 		Now    protocol.Time
 		Texts  map[string]string
@@ -89,7 +89,7 @@ func (k keyring) List(name string) device.Storage { return k.open(name) }
 func (keyring) Erase() error                      { return nil }
 
 // unlocked returns the wallet's lists as its program reads them.
-func (f frozenWallet) unlocked(t *testing.T) map[string][][]byte {
+func (f frozenWallet) unlocked(t testing.TB) map[string][][]byte {
 	type place struct {
 		list   string
 		number int
@@ -278,7 +278,7 @@ func (f frozenWallet) shownPayments() string {
 	return strings.Join(rows, ";")
 }
 
-func (l frozenLedger) serve(t *testing.T) *browsertest.StandIn {
+func (l frozenLedger) serve(t testing.TB) *browsertest.StandIn {
 	site := browsertest.NewStandIn(t, l.Founding, clienttest.Nodes{Committee: l.Committee}, l.Now)
 	site.NoSignal.Store(true)
 	return site
@@ -346,6 +346,7 @@ func TestLong_AFrozenWalletOutlastsAFullDiskAndAKilledUpgradeAndShutsOutOldTabs(
 			};
 		}`, commits))
 		page.See("is rearranging your payments")
+		page.Until("its progress", `() => document.querySelector(".held-up progress[value]")`)
 		page.Until("the upgrade to stop", `async () => (await navigator.locks.query()).held.some(({ name }) => name === "stuck")`)
 	}
 	phone.Crash()

@@ -167,14 +167,15 @@ func TestLong_TheWalletWarnsOfAListThatItCannotReadAndOfACodeThatLacksPartOfItsR
 	}
 	receipt := fixture.Must(payer.Pay(bill)).Receipt
 
-	for tag, words := range map[string][2]string{
-		"en": {"cannot read some of its records", "does not fit in this code"},
-		"es": {"no puede leer algunos de sus registros", "no cabe en este código"},
+	for tag, words := range map[string][3]string{
+		"en": {"cannot read some of its records", "does not fit in this code", "Report it lost again"},
+		"es": {"no puede leer algunos de sus registros", "no cabe en este código", "Vuelve a darlo por perdido"},
 	} {
 		ada.Eval(`(tag) => localStorage.setItem("language", tag)`, tag)
 		ada.Reload()
 		ada.See("Ada Thorne")
-		ada.suppose(map[string]any{"notices": []device.Notice{{Kind: device.ListUnreadable}}})
+		ada.suppose(map[string]any{"notices": []device.Notice{{Kind: device.ListUnreadable}, {Kind: device.OrderUndone, Why: "report_lost"}}})
+		ada.See(words[2])
 		ada.See(words[0])
 		ada.Inspect("unreadable-" + tag)
 		ada.Eval(`async (receipt) => {

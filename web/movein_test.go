@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -57,4 +58,37 @@ func TestLong_ACooperativeMovesInThroughTheConsole(t *testing.T) {
 	farm.readBack(fixture.Must(protocol.ParseRecoveryKey(farm.Eval(`() => document.getElementById("recovery-key").innerText`))))
 	farm.See(thai, "Opening balance", "120.00")
 	farm.Inspect("move-in-wallet")
+}
+
+func TestLong_AStewardUndoesAnUnfinishedMoveAndBeginsAgain(t *testing.T) {
+	c := up(t)
+	const members = "member_no,name,balance,limit\n1,Ada,70.00,0\n2,Ben,-70.00,100\n"
+	half := steward.Import{Members: fixture.Must(steward.ParseMembers([]byte(members))).Members}.Orders()[0].Action
+	half.Openings = half.Openings[:1] // which has no debt to show for it
+	fixture.Must(c.Client.Order(t.Context(), half, c.Steward))
+	mended := strings.ReplaceAll(members, "70.00", "60.00")
+
+	office := newWorkstation(t, c).signIn(c.StewardFile())
+	office.Press("An import of balances is not finished")
+	office.See("still lacks 1 row")
+	office.give(mended)
+	office.See("The file cannot be used", "is not finished")
+	office.Inspect("console-move-unfinished")
+	office.Press("Undo the import")
+	office.See("give back its debts")
+	office.Inspect("console-move-undo")
+	office.Press("Sign and")
+	office.See("Carried out")
+
+	office.Press("Members", "Import members")
+	office.give(mended)
+	office.See("was undone")
+	office.Inspect("console-move-undone")
+	office.Type("Reference, for further books", "Mended")
+	office.give(mended)
+	office.See("60.00 above zero", "mended")
+	office.Inspect("console-move-again")
+	office.Press("Sign and")
+	office.See("Carried out")
+	require.Contains(t, office.save("Save the invitations"), ",1,60.00")
 }

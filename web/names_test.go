@@ -1,6 +1,11 @@
 package web_test
 
-import "testing"
+import (
+	"testing"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+)
 
 func TestLong_APayerWhoTypesANumberAndANameIsToldWhetherTheyMatch(t *testing.T) {
 	c := up(t)
@@ -19,4 +24,17 @@ func TestLong_APayerWhoTypesANumberAndANameIsToldWhetherTheyMatch(t *testing.T) 
 	}
 	ada.Press("Continue", "Pay 5.00")
 	ada.See("Let them scan this receipt")
+}
+
+func TestLong_AWalletNamesThePayeesOfManySmallPaymentsThatWereMadeWithNoSignal(t *testing.T) {
+	c := up(t)
+	ada, ferry := readyMember(t, c, "Ada Thorne", 2000_00), c.OpenAccount("Ferrowmere Ferry", 0).Account
+	tablet := c.AddDevice(ada.key.Account, "Tablet", 60_00)
+	for range 24 {
+		fixture.Must(tablet.Spend(device.Bill{To: ferry, Amount: 2_00}))
+	}
+	c.Sync(tablet)
+	ada.reopen()
+	ada.See("Ferrowmere Ferry")
+	ada.Inspect("many-small-payments")
 }

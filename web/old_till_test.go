@@ -32,7 +32,7 @@ var (
 )
 
 // BenchmarkOldTill times a busy vendor's till when it is new and when it is old, in Chromium at a quarter of its speed and
-// on the command line. The two take turns, and each figure is the median of five rounds.
+// on the command line. The two take turns, and each figure is a median: of 40 sales or commands, 20 later searches, and five of each other step.
 //
 //	make bench BENCH=old-till
 func BenchmarkOldTill(b *testing.B) {
@@ -41,6 +41,10 @@ func BenchmarkOldTill(b *testing.B) {
 	for range rounds {
 		tills["new"].round()
 		tills["old"].round()
+	}
+	for range 8 * rounds {
+		tills["new"].commands()
+		tills["old"].commands()
 	}
 	report := map[string]object{}
 	for age, till := range tills {
@@ -64,8 +68,23 @@ type timedTill struct {
 	expected protocol.Amount // the balance
 }
 
+// seederOf installs an empty wallet, and returns a page that can fill its database.
+func seederOf(phone *browsertest.Browser, site *browsertest.StandIn, installed string) *browsertest.Page {
+	phone.Grant("durableStorage")
+	first := phone.Open(site.Origin)
+	first.Until("the app to be installed", installed)
+	seeder := phone.Open(site.Origin + "/icon.svg")
+	first.Close()
+	seeder.Until("a page of the wallet's origin", `() => location.pathname === "/icon.svg"`)
+	return seeder
+}
+
+const openDatabase = `
+		const bytes = (text) => Uint8Array.fromBase64(text), { name } = (await indexedDB.databases()).find(({ name }) => !name.includes("#"));
+		const database = await (await import("/common/database.js")).openDatabase(name, 2);`
+
 // installTill puts a copy of a till in a browser, and another in its folder.
-func installTill(b *testing.B, aged *agedTill) *timedTill {
+func installTill(b testing.TB, aged *agedTill) *timedTill {
 	t := &timedTill{agedTill: aged, phone: browsertest.NewBrowser(b), times: map[string][]int{}}
 	t.site = browsertest.NewStandIn(b, aged.ledger.Founding, clienttest.Nodes{Committee: aged.ledger}, nil)
 	left := slices.Sorted(maps.Keys(aged.db.pages.Stored))
@@ -76,22 +95,18 @@ func installTill(b *testing.B, aged *agedTill) *timedTill {
 		}
 		json.NewEncoder(w).Encode(some)
 	})
-	t.phone.Grant("durableStorage")
-	first := t.phone.Open(t.site.Origin)
-	first.Until("the app to be kept", `() => navigator.serviceWorker.controller`)
-	seeder := t.phone.Open(t.site.Origin + "/icon.svg")
-	first.Close()
-	seeder.Until("a page of the wallet's origin", `() => location.pathname === "/icon.svg"`)
-	seeder.Eval(`async (key, records) => {
-		const bytes = (text) => Uint8Array.fromBase64(text), { name } = (await indexedDB.databases()).find(({ name }) => !name.includes("#"));
-		const database = await (await import("/common/database.js")).openDatabase(name, 2), log = database.list("device", bytes(key)), pages = database.pages(bytes(key));
+	seeder := seederOf(t.phone, t.site, `() => navigator.serviceWorker.controller`)
+	seeder.Eval(`async (key, records) => {`+openDatabase+`
+		const log = database.list("device", bytes(key)), pages = database.pages(bytes(key));
 		await Promise.all([log.lock(), pages.lock()]);
 		for (const [i, record] of records.entries()) await log[i ? "append" : "replace"](bytes(record));
 		for (let some; (some = Object.entries(await (await fetch("/pages", { method: "POST" })).json())).length; ) await pages.write(new Map(some.map(([n, page]) => [Number(n), bytes(page)])));
 	}`, seeder.Eval(recordsKey), aged.db.lists["device"])
 	t.phone.Restart()
-	t.Page = t.phone.Open(t.site.Origin)
-	t.See("Up to date")
+	t.site.NoSignal.Store(aged.noSignal)
+	if t.Page = t.phone.Open(t.site.Origin); !aged.noSignal {
+		t.See("Up to date")
+	}
 
 	_, _, err := aged.folder.Lock()
 	require.NoError(b, err)
@@ -144,6 +159,9 @@ const hands = `window.hands = {
 window.opened = hands.shows("#balance");
 navigator.mediaDevices.getUserMedia = () => Promise.reject(new Error("the codes are pasted"));`
 
+// payRequest times the reading of a request and then its payment, until the receipt's code is drawn.
+const payRequest = `async (text) => (await hands.time(() => hands.submit("textarea", text), ".verdict")) + (await hands.time(() => document.querySelector("form").requestSubmit(), ".qr canvas"))`
+
 // step runs a script that returns milliseconds, with the browser slowed.
 func (t *timedTill) step(script string, args ...any) (ms int) {
 	t.phone.Slowed(4, func() { fmt.Sscan(t.Eval(script, args...), &ms) })
@@ -154,7 +172,7 @@ func (t *timedTill) note(step string, ms int) { t.times[step] = append(t.times[s
 
 // at goes to a screen, and waits for the wallet to be idle there.
 func (t *timedTill) at(address string) {
-	t.Eval(`async (address) => { await hands.go(address); await hands.sync(); await new Promise((resolve) => setTimeout(resolve, 200)); }`, address)
+	t.Eval(`async (address, signal) => { await hands.go(address); if (signal) await hands.sync(); await new Promise((resolve) => setTimeout(resolve, 200)); }`, address, !t.noSignal)
 }
 
 func (t *timedTill) round() {
@@ -189,17 +207,22 @@ func (t *timedTill) round() {
 
 	t.at("pay")
 	t.expected -= 1_00
-	t.note("pay_ms", t.step(`async (text) => (await hands.time(() => hands.submit("textarea", text), ".verdict")) + (await hands.time(() => document.querySelector("form").requestSubmit(), ".qr canvas"))`,
-		fixture.Must(payers[0].Invoice(1_00))))
+	t.note("pay_ms", t.step(payRequest, fixture.Must(payers[0].Invoice(1_00))))
 	t.at("home")
 	t.note("today_ms", t.step(`() => hands.time(() => hands.go("takings"), ".purse.closed ~ ul")`))
 	t.note("history_ms", t.step(`() => hands.time(() => hands.go("history"), "section a.row")`))
-	t.note("search_ms", t.step(`(text) => hands.time(() => hands.search(text), "a.row")`, t.sought()))
+	const search = `(text) => hands.time(() => hands.search(text), "a.row")`
+	for _, step := range []string{"search_ms", "later_search_ms", "later_search_ms", "later_search_ms", "later_search_ms"} {
+		t.note(step, t.step(search, t.sought()))
+		t.Eval(search, "") // or it would go on looking for more during the next step
+	}
+}
 
+func (t *timedTill) commands() {
 	request, asking := t.run("request", "5")
 	request = strings.Fields(request[strings.Index(request, "payto"):])[0]
 	_, judging := t.run("receive", fixture.Must(t.payer().Pay(fixture.Must(device.ParseInvoice(t.ledger.Founding.Ledger, request)))).Receipt, "--request", request)
-	_, paying := t.run("pay", fixture.Must(payers[0].Invoice(1_00)))
+	_, paying := t.run("pay", fixture.Must(t.payer().Invoice(1_00)))
 	t.note("command_sale_ms", asking+judging)
 	t.note("command_pay_ms", paying)
 }

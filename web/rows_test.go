@@ -55,7 +55,7 @@ func TestLong_PagesAreSecretAndLeaveNoPiecesAndShowDamage(t *testing.T) {
 	const secret = "Tom Reed paid for a wedding cake on a Tuesday"
 	phone := browsertest.NewPhone(t, browsertest.Engines["Chromium"])
 	phone.Open(bareSite(t, t.TempDir()))
-	require.Equal(t, "59972,119944,stored 3,moved 0,wrong key 0,no head 0", phone.Await("the pages", `async (secret) => {
+	require.Equal(t, "59972,119944,pages 0 1 2 3,stored 3,moved 0,wrong key 0,no head 0", phone.Await("the pages", `async (secret) => {
 		const database = await (await import("/common/database.js")).openDatabase("test", 2), { result } = await import("/common/connection.js");
 		const raw = await result(indexedDB.open("test")), store = () => raw.transaction("pages", "readwrite").objectStore("pages");
 		const text = new TextEncoder().encode(secret), seen = [];
@@ -67,7 +67,7 @@ func TestLong_PagesAreSecretAndLeaveNoPiecesAndShowDamage(t *testing.T) {
 		// With its nonce and its tag, each of the long ones just fills its pieces.
 		await turn((pages) => pages.write(new Map([[0, text], [1, text], [2, new Uint8Array(59_972)], [3, new Uint8Array(119_944 + 28)]])));
 		await turn(async (pages) => {
-			seen.push((await pages.read(2)).length, (await pages.read(3)).length - 28);
+			seen.push((await pages.read(2)).length, (await pages.read(3)).length - 28, "pages " + (await pages.numbers()).join(" "));
 			await pages.write(new Map([[0, text], [2, text], [3, null]]));
 		});
 		seen.push("stored " + (await result(store().count())));

@@ -40,7 +40,7 @@ const blockEvery = 200 * time.Millisecond
 // found makes a committee whose ledger has at least so many blocks, and returns its roster. Every device has paid.
 // Unless it has none, each block has one sync of one payment, but for the last stretch: see nearACheckpoint.
 func found(dir string, blocks uint64) (*local.Committee, *protocol.Roster, *traders) {
-	return foundWith(dir, blocks, func(a *ager) {
+	return foundWith(dir, "old", blocks, func(a *ager) {
 		a.trade(len(a.traders.logs), 2000, sales(1, 1))
 		if blocks > 0 {
 			a.trade(int(blocks), 1, sales(1, 1))
@@ -49,8 +49,26 @@ func found(dir string, blocks uint64) (*local.Committee, *protocol.Roster, *trad
 	})
 }
 
-// foundWith gives every device a grant, and then has past add about so many blocks.
-func foundWith(dir string, blocks uint64, past func(*ager)) (*local.Committee, *protocol.Roster, *traders) {
+// foundWith is found for any past. It makes a ledger of each kind and size only once, if there is a folder to keep it in.
+func foundWith(dir, kind string, blocks uint64, past func(*ager)) (*local.Committee, *protocol.Roster, *traders) {
+	if *ledgers == "" {
+		age(dir, blocks, past)
+	} else {
+		kept := filepath.Join(*ledgers, fmt.Sprintf("%s-%d-blocks-%d-accounts-%d-nodes", kind, blocks, *accounts, *nodes))
+		if _, err := os.Stat(filepath.Join(kept, logsFile)); err != nil {
+			age(kept, blocks, past)
+		}
+		clone(kept, dir)
+	}
+	c := fixture.Must(local.Open(dir, *binary))
+	for _, n := range c.Nodes[1:] {
+		clone(c.Nodes[0].StoreDir(), n.StoreDir())
+	}
+	return c, fixture.Must(membership.LoadRoster(c.Nodes[0].Home)), loadTraders(dir, c.Roster.Ledger)
+}
+
+// age gives every device a grant, and then has past add about so many blocks.
+func age(dir string, blocks uint64, past func(*ager)) {
 	a := &ager{now: protocol.TimeOf(time.Now().Add(-time.Duration(blocks)*blockEvery - 24*time.Hour))}
 	a.Committee = fixture.Must(local.Create(local.Spec{Dir: dir, Binary: *binary, Port: *port, Nodes: *nodes, Amend: func(c *protocol.Charter) { c.Founded = a.now }}))
 	a.traders = &traders{ledger: a.Roster.Ledger, logs: make([]deviceLog, len(keys)**accounts)}
@@ -66,12 +84,11 @@ func foundWith(dir string, blocks uint64, past func(*ager)) (*local.Committee, *
 	a.order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Bylaws: a.Roster.Charter.Bylaws, Nodes: a.Roster.Charter.Nodes}})
 	roster := fixture.Must(a.Roster.Follow(*a.last.Handover(*a.certify())))
 	check(a.replica.Close())
-	for i, n := range a.Nodes {
-		if check(membership.SaveHandovers(n.Home, roster)); i > 0 {
-			clone(a.Nodes[0].StoreDir(), n.StoreDir())
-		}
+	for _, n := range a.Nodes {
+		check(membership.SaveHandovers(n.Home, roster))
 	}
-	return a.Committee, roster, a.traders
+	a.traders.save(dir)
+	a.Close()
 }
 
 func (a *ager) openAccounts() {
@@ -159,7 +176,7 @@ func clone(from, to string) {
 			return err
 		case entry.IsDir():
 			return os.MkdirAll(target, 0o700)
-		case slices.Contains([]string{".blocks", ".certificates", ".state", ".sst"}, filepath.Ext(name)):
+		case slices.Contains([]string{".blocks", ".certificates", ".state", ".sst", ".key"}, filepath.Ext(name)):
 			return os.Link(source, target)
 		}
 		return vfs.Copy(vfs.Default, source, target)

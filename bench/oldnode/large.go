@@ -14,13 +14,15 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/lab/usage"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A large trial is a running committee with a young ledger, in which every device has a grant and a fifth have paid.
+// A large trial is a running committee with a young ledger, in which every device has a grant and a third have paid.
+// That ends it a little before a checkpoint, so one falls within a crowd.
 type large struct {
 	result
 	*local.Committee
@@ -28,6 +30,8 @@ type large struct {
 	dir     string
 	roster  *protocol.Roster
 	traders *traders
+	// unindexed is a node that refuses updates.
+	unindexed protocol.PublicKey
 }
 
 func tryLarge(run func(*large)) result {
@@ -35,7 +39,7 @@ func tryLarge(run func(*large)) result {
 	if !*keep {
 		defer os.RemoveAll(l.dir)
 	}
-	l.Committee, l.roster, l.traders = foundWith(l.dir, 0, func(a *ager) { a.trade(len(a.traders.logs)/5, 2000, sales(1, 1)) })
+	l.Committee, l.roster, l.traders = foundWith(l.dir, "large", 0, func(a *ager) { a.trade(len(a.traders.logs)/3, 2000, sales(1, 1)) })
 	defer l.Close()
 	debug.FreeOSMemory()
 	ctx, stop := context.WithTimeout(context.Background(), patience)
@@ -45,7 +49,7 @@ func tryLarge(run func(*large)) result {
 	log.Printf("started in %s, with %d MiB a node", l.dir, usage.Of(l.Nodes[0].PID()).PeakRSS>>20)
 	run(l)
 	for _, n := range l.Nodes {
-		l.PeakRSS = max(l.PeakRSS, usage.Of(n.PID()).PeakRSS)
+		l.PeakRSS = append(l.PeakRSS, usage.Of(n.PID()).PeakRSS>>20)
 	}
 	return l.result
 }
@@ -63,9 +67,7 @@ func (l *large) readBeside() {
 	var syncs load
 	go syncs.run(l.ctx, l.traders, sales(1, 12), l.roster, l.roster.Committee().Nodes)
 	time.Sleep(lapLasts / 2)
-	for _, line := range []string{
-		"overview", "overview", "overview", "report near-limit", "report dormant", "account list nobody", "account list --held", "export books", "levy charge 1.00",
-	} {
+	for line := range strings.SplitSeq(*commands, ",") {
 		read := reading{Command: line}
 		syncs.lap()
 		time.Sleep(lapLasts / 6)
@@ -73,7 +75,9 @@ func (l *large) readBeside() {
 		program := fixture.Must(filepath.Abs(filepath.Join(filepath.Dir(*binary), "tallyline")))
 		command, began := exec.Command(program, strings.Fields(line+" --charter charter.json --key steward.key")...), time.Now()
 		command.Dir, command.Stderr = l.dir, os.Stderr
+		log.Print("running ", line)
 		check(command.Run())
+		log.Print("it has ended")
 		read.Seconds = secondsSince(began)
 		time.Sleep(max(time.Second, lapLasts/6-time.Since(began))) // for the syncs that it held up, and the round of dues
 		read.Meanwhile, _ = syncs.lap()
@@ -106,7 +110,9 @@ func (l *large) crowd() {
 					}
 					return err
 				})
-				check(confirmed.Result.Code.Err())
+				if check(confirmed.Result.Code.Err()); node.Key == l.unindexed {
+					continue
+				}
 				at, standing := confirmed.Outcome, confirmed.Result.Standing
 				q := protocol.Query{Kind: protocol.QueryUpdate, Height: at.Height, Time: at.Time, Node: node.Key, Account: standing.Account, Limit: 100, Newest: true}
 				l.insist(func() error {
@@ -122,6 +128,20 @@ func (l *large) crowd() {
 	close(turns)
 	senders.Wait()
 	l.Crowd = secondsSince(began)
+}
+
+// crowdWhileIndexing lets the crowd in once the ledger with which one node indexes its archive has all its rows.
+func (l *large) crowdWhileIndexing() {
+	first := trial{node: l.Nodes[0]}
+	first.node.Kill()
+	check(os.RemoveAll(filepath.Join(first.node.StoreDir(), "history")))
+	started := first.start()
+	l.unindexed = first.node.PublicKey()
+	first.await(started, "has indexed the openings", func(h api.Health) bool { return isReady(h) && h.Indexed > uint64(*accounts/protocol.MaxOpenings) })
+	var crowd sync.WaitGroup
+	crowd.Go(l.crowd)
+	l.Indexed = first.await(started, "has its index", isIndexed)
+	crowd.Wait()
 }
 
 // insist repeats a call that a busy node has turned away.

@@ -1,5 +1,5 @@
 // Command oldnode times a node's ways back into a committee whose ledger is large and old, under load and on a thin line.
-// It is `make bench BENCH=old-node`, and docs/operations.md has its figures.
+// It is `make bench BENCH=old-node`, and docs/storage.md has its figures.
 //
 //	age.go     makes the ledger, with the real ledger and store
 //	traders.go makes the syncs, and times them
@@ -22,14 +22,17 @@ var (
 	binary   = flag.String("node", "bin/tallyline-node", "the node's program")
 	report   = flag.String("report", "", "a `file` for the results, as JSON")
 	port     = flag.Int("port", 0, "the first of 100 ports; 0 picks them")
-	cases    = flag.String("cases", "young,old,far", "which to run: a node is emptied at 1 million blocks (young) or 6 million (old), or restarted 300 ms away while commands fill half its line (far); a steward walks the accounts (reads); an outage ends (crowd)")
+	cases    = flag.String("cases", "young,old,far", "which to run: a node is emptied at 1 million blocks (young) or 6 million (old), or restarted 300 ms away while commands fill half its line (far); a steward walks the accounts (reads); an outage ends (crowd), and does so while the first node builds its index again (indexing)")
 	accounts = flag.Int("accounts", 300_000, "members, each with three devices")
 	nodes    = flag.Int("nodes", 7, "the committee's size")
 	mbit     = flag.Float64("mbit", 50, "the node's line, each way")
 	scale    = flag.Float64("scale", 1, "multiplies the number of blocks")
+	commands = flag.String("commands", "overview,overview,overview,report near-limit,report dormant,account list nobody,account list --held,export books,levy charge 1.00", "what the steward runs in the case reads")
 	// -whole is off since it adds some minutes for each million blocks. Set it for the runbook's figures (journal/snapshots.md).
-	whole = flag.Bool("whole", false, "also wait for the node's history and index, and then back it up and restore it")
-	keep  = flag.Bool("keep", false, "keep the committees' folders")
+	whole   = flag.Bool("whole", false, "also wait for the node's history and index, and then back it up and restore it")
+	keep    = flag.Bool("keep", false, "keep the committees' folders")
+	ledgers = flag.String("ledgers", "", "a `folder` in which to keep the aged ledgers, for later runs of the same day")
+	slow    = flag.Duration("slow", 0, "log each sync that waits longer than this")
 )
 
 // A result is that of one case. Its times count from the node's start.
@@ -54,11 +57,12 @@ type result struct {
 	// The cases in large.go fill in only these.
 	Reads   []reading `json:"reads,omitempty"`
 	Crowd   float64   `json:"crowd_s,omitzero"`
-	PeakRSS int64     `json:"peak_rss_bytes,omitzero"`
+	PeakRSS []int64   `json:"peak_rss_mib,omitempty"`
 }
 
 func main() {
 	flag.Parse()
+	log.SetFlags(log.Lmicroseconds)
 	results := map[string]result{}
 	for name := range strings.SplitSeq(*cases, ",") {
 		switch name {
@@ -72,6 +76,8 @@ func main() {
 			results[name] = tryLarge((*large).readBeside)
 		case "crowd":
 			results[name] = tryLarge((*large).crowd)
+		case "indexing":
+			results[name] = tryLarge((*large).crowdWhileIndexing)
 		default:
 			log.Fatalf("there is no case %q", name)
 		}

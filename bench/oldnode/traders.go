@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	bytewise "encoding/binary"
 	"fmt"
+	"log"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -28,8 +32,21 @@ type traders struct {
 }
 
 type deviceLog struct {
-	tip, request uint64
-	head         protocol.Hash
+	Tip, Request uint64
+	Head         protocol.Hash
+}
+
+// logsFile is the last that is written of an aged committee.
+const logsFile = "device-logs"
+
+func (t *traders) save(dir string) {
+	check(os.WriteFile(filepath.Join(dir, logsFile), fixture.Must(bytewise.Append(nil, bytewise.BigEndian, t.logs)), 0o600))
+}
+
+func loadTraders(dir string, ledger protocol.Hash) *traders {
+	t := &traders{ledger: ledger, logs: make([]deviceLog, len(keys)**accounts)}
+	fixture.Must(bytewise.Decode(fixture.Must(os.ReadFile(filepath.Join(dir, logsFile))), bytewise.BigEndian, t.logs))
+	return t
 }
 
 // A basket draws one sync's payments.
@@ -73,17 +90,17 @@ func (t *traders) sync(turn int, at protocol.Time, draw basket, signed bool) []b
 	const stride = 104729
 	i := turn * stride % len(t.logs)
 	d, key := &t.logs[i], keys[i%len(keys)]
-	if d.request == 0 {
-		d.head = protocol.HashOf(fmt.Append(nil, i))
+	if d.Request == 0 {
+		d.Head = protocol.HashOf(fmt.Append(nil, i))
 	}
-	entries, head := draw(), d.head
+	entries, head := draw(), d.Head
 	for j := range entries {
 		entries[j].Time = int64(at/1000) - int64(len(entries)-j)*60
 		head = protocol.Chain(head, &entries[j])
 	}
-	segment := protocol.NewSegment(protocol.DeviceID(i+1), d.tip+1, d.head, entries)
-	d.tip, d.head, d.request = d.tip+uint64(len(entries)), head, d.request+1
-	request := protocol.Request{Number: d.request, Demand: protocol.Demand{Want: 5e6}}
+	segment := protocol.NewSegment(protocol.DeviceID(i+1), d.Tip+1, d.Head, entries)
+	d.Tip, d.Head, d.Request = d.Tip+uint64(len(entries)), head, d.Request+1
+	request := protocol.Request{Number: d.Request, Demand: protocol.Demand{Want: 5e6}}
 	if signed {
 		return protocol.SignSync(t.ledger, key, segment, head, request)
 	}
@@ -122,6 +139,9 @@ func (l *load) run(ctx context.Context, t *traders, draw basket, roster *protoco
 			check(err)
 			confirmation := fixture.Must(protocol.DecodeConfirmation(reply.Confirmation))
 			check(cmp.Or(roster.Verify(confirmation), confirmation.Result.Code.Err()))
+			if *slow > 0 && waited > *slow {
+				log.Printf("a sync waited %d ms", waited.Milliseconds())
+			}
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			l.waits, l.bytes = append(l.waits, waited), l.bytes+len(command)

@@ -99,7 +99,6 @@ func restartFarAway() result {
 }
 
 func (t *trial) becomeWholeAndRestore(started time.Time) {
-	isIndexed := func(h api.Health) bool { return isReady(h) && !h.Indexing }
 	t.Whole = t.await(started, "is whole", api.Health.IsWhole)
 	t.Indexed = t.await(started, "has its index", isIndexed)
 
@@ -136,6 +135,8 @@ func (t *trial) start() time.Time {
 }
 
 func isReady(h api.Health) bool { return h.State == api.Ready }
+
+func isIndexed(h api.Health) bool { return isReady(h) && !h.Indexing }
 
 // await returns the seconds from a start until the node's health says something.
 func (t *trial) await(started time.Time, what string, holds func(api.Health) bool) float64 {

@@ -6,6 +6,7 @@ import shutil
 import sys
 import tempfile
 import time
+from typing import Iterator
 
 sys.dont_write_bytecode = True  # leave nothing beside the sources
 
@@ -17,6 +18,7 @@ KEPT = [f"node{i}/data" for i in range(NODES)] + ["charter.json.handovers"]  # T
 
 class Story(Person):
     """Each story yields what is wrong."""
+    bystander: str  # an account that takes no part
 
     def copy(self, source, target, names):
         for name in names:
@@ -51,6 +53,9 @@ class Story(Person):
             self.w.must(["freeze", "--dir", f"node{i}", str(self.epoch)], program="tallyline-node")
         self.start()
         order = self.fresh("recover") + ".json"
+        for flags in [], ["--accept-loss"]:
+            if "error" not in (said := self.w.run(["committee", "recover", *flags, "--draft", order, *STEWARDS])):
+                raise Stuck(f"with no archive intact and no mirror, a recovery with {flags} was drafted: {said}")
         self.w.must(["committee", "recover", "--accept-loss", "--without-mirrors", "--draft", order, *STEWARDS])
         if again:
             said = self.w.run(["order", "submit", self.recovery, "--timeout", "5s", *STEWARDS]) or {}
@@ -60,6 +65,13 @@ class Story(Person):
         self.w.must(["order", "submit", order, *STEWARDS])
         self.w.await_ready()
         self.w.must(["overview", *STEWARDS])
+
+    def until(self, what, test):
+        while not (found := test()):
+            if time.time() > self.w.deadline or self.w.record["trouble"]:
+                raise Stuck("gave up waiting for " + what)
+            time.sleep(0.1)
+        return found
 
     def member(self):
         account, recovery = self.open(500_00)
@@ -146,6 +158,20 @@ class Story(Person):
         if any(after[k] != before[k] for k in ("recovery", "set_limit")):
             yield f"a lost order changed another member's account from {before} to {after}"
 
+    def withdrawn_keys(self) -> Iterator[str]:
+        """A bookkeeper is dismissed, and that block is lost. The key must stay void, and another can be appointed."""
+        w, recovery = self.w, self.open(100_00)[1]
+        old, new = ([*CHARTER, "--bookkeeper", self.fresh("books")] for _ in range(2))
+        w.must(["bookkeeper", "appoint", *recovery, "--new", old[-1]])
+        self.snapshot()
+        w.must(["balance", *old])
+        w.must(["bookkeeper", "dismiss", *recovery])
+        self.lose()
+        if (said := self.insist(["balance", *old])).get("error") != "not_allowed":
+            yield f"after the loss, a dismissed bookkeeper gets {said}"
+        w.must(["bookkeeper", "appoint", *recovery, "--new", new[-1]])
+        w.must(["balance", *new])
+
     def lost_block(self):
         return self.lost_draft()
 
@@ -168,7 +194,8 @@ class Story(Person):
         return self.lost_draft(self.lose, offline=True, again=True)
 
 
-STORIES = ["till", "busy_till", "lost_block", "lost_epoch", "lost_epoch_offline", "lost_recovery", "lost_recovery_offline", "same_recovery", "same_recovery_offline"]
+STORIES = ["till", "busy_till", "lost_block", "lost_epoch", "lost_epoch_offline", "lost_recovery", "lost_recovery_offline", "same_recovery", "same_recovery_offline",
+           "withdrawn_keys"]
 
 
 def play(story, names, broken):

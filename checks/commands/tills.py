@@ -115,6 +115,20 @@ class Story(losses.Story):
         w.run(["sync", "--device", old])
         yield from self.settle(shop, new, [40_00, 40_00, 5_00, 6_00], "with the one refund")
 
+    def old_request(self):
+        """A device pays a request and 110 others. It syncs twice, a minute apart and with no news, so its log may drop that payment. It is then shown the request again."""
+        w, till, payer = self.w, self.member()[1], self.payer()[1]
+        w.must(pay := ["pay", "--device", payer, w.must(["request", "--device", till, "1"])["request"]])
+        self.spend(payer, self.bystander, 1, 109)
+        with w.unread():
+            for wait in 0, 62, 0:
+                time.sleep(wait)
+                w.run(["sync", "--device", payer, "--timeout", "5s"])
+        if (said := w.must(["status", "--device", payer]))["confirmed"] != said["saved"]:
+            yield f"its payments were not confirmed, so this shows nothing: {said}"
+        if (said := w.run(pay)).get("error") != "already_paid":
+            yield f"shown the request again, it says {said}"
+
     def missed_handover(self):
         """With two nodes down, a device joins after a handover. It pays a till that has not heard of that, and which is then retired."""
         w, (shop, till), (account, recovery), folder = self.w, self.member(), self.open(500_00), self.fresh("device") + "x"
@@ -200,7 +214,7 @@ class Story(losses.Story):
             yield f"five tries did not set a limit: {said}"
 
 
-STORIES = ["long_receipts", "long_fork", "new_cap", "new_phone", "missed_handover", "old_heights", "full_disk", "silent_nodes"]
+STORIES = ["long_receipts", "long_fork", "new_cap", "new_phone", "old_request", "missed_handover", "old_heights", "full_disk", "silent_nodes"]
 
 if __name__ == "__main__":
     sys.exit(losses.main(Story, STORIES))

@@ -79,7 +79,7 @@ class Excuses:
         """Whether the history gives that reason not to pay, in some block in which the order can have been judged."""
         (kind, to, amount), heights = order["pays"], range(order["after"] + 1, last + 1)
         if verdict == "no_funds":
-            return any(amount > min(self.balance[0].during(h)) + min(*self.lent.during(h), self.limit[0].at(h)) for h in heights)
+            return any(amount > min(self.balance[0].during(h)) - max(self.moving_in.during(h)) + min(*self.lent.during(h), self.limit[0].at(h)) for h in heights)
         if kind == "write_off":
             return verdict == "not_owed" and any(amount > min(self.owes[to].during(h)) - max(self.balance[to].during(h)) for h in heights)
         if kind == "made_good":

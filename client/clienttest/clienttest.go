@@ -119,7 +119,7 @@ func (n Nodes) Wait(ctx context.Context, node protocol.Node, wait client.Wait) (
 func (n Nodes) IsOver(wait client.Wait, q protocol.Query, beginning bool) bool {
 	q.Height = n.Committee.Height()
 	view, err := n.Committee.View(&q)
-	ripe := wait.Until == client.UntilTurn || wait.Until == client.UntilCalm && !n.Committee.Rush() || err == nil && wait.Ripe(&q, view, beginning)
+	ripe := wait.Until == client.UntilTurn || wait.Until != client.UntilNews && !n.Committee.Rush() || err == nil && wait.Ripe(&q, view, beginning)
 	return ripe && !n.Crowded
 }
 

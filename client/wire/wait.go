@@ -9,7 +9,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-const waitHeader, adviceBytes = 13, 9
+const waitHeader, adviceBytes = 21, 9
 
 func appendDuration(b []byte, d time.Duration) []byte {
 	return binary.BigEndian.AppendUint32(b, uint32(min(max(d.Milliseconds(), 0), math.MaxUint32)))
@@ -21,16 +21,19 @@ func readDuration(b []byte) time.Duration {
 
 // EncodeWait returns the body of a Wait request.
 func EncodeWait(w client.Wait) []byte {
-	return append(binary.BigEndian.AppendUint64(appendDuration([]byte{byte(w.Until)}, w.For), uint64(w.Balance)), w.Query...)
+	b := binary.BigEndian.AppendUint64(appendDuration([]byte{byte(w.Until)}, w.For), uint64(w.Balance))
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, w.Came), w.Awaited), w.Query...)
 }
 
 // DecodeWait reads such a body, into which the result goes on pointing.
 func DecodeWait(b []byte) (client.Wait, error) {
-	if len(b) < waitHeader || client.Until(b[0]) > client.UntilNews {
+	if len(b) < waitHeader || client.Until(b[0]) > client.UntilIdle {
 		return client.Wait{}, protocol.Errorf(protocol.Malformed, "this is not a wait that the node knows")
 	}
-	balance := protocol.Amount(binary.BigEndian.Uint64(b[5:]))
-	return client.Wait{Until: client.Until(b[0]), For: readDuration(b[1:]), Balance: balance, Query: b[waitHeader:]}, nil
+	return client.Wait{
+		Until: client.Until(b[0]), For: readDuration(b[1:]), Balance: protocol.Amount(binary.BigEndian.Uint64(b[5:])),
+		Came: binary.BigEndian.Uint32(b[13:]), Awaited: binary.BigEndian.Uint32(b[17:]), Query: b[waitHeader:],
+	}, nil
 }
 
 // EncodeAdvice returns the result of a Wait request.

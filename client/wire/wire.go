@@ -60,6 +60,7 @@ type Reply struct {
 	Handovers [][]byte
 	Health    []byte
 	Crowded   bool
+	Notices   []byte          // with the refusal of an empty call
 	Result    []byte          // a confirmation, an answer, a certificate or advice
 	Refusal   *protocol.Error // in place of the result
 }
@@ -71,6 +72,7 @@ const (
 	frameResult
 	frameRefusal
 	frameCrowded
+	frameNotices
 
 	frameHeader = 5
 	maxFrames   = 1 << 16
@@ -90,6 +92,9 @@ func (r Reply) Encode() (b []byte) {
 	}
 	if r.Crowded {
 		b = appendFrame(b, frameCrowded, nil)
+	}
+	if r.Notices != nil {
+		b = appendFrame(b, frameNotices, r.Notices)
 	}
 	if no := r.Refusal; no != nil {
 		wait := appendDuration(nil, no.RetryAfter)
@@ -115,6 +120,8 @@ func ReadReply(from io.Reader) (r Reply, err error) {
 			r.Health = content
 		case frameCrowded:
 			r.Crowded = true
+		case frameNotices:
+			r.Notices = content
 		case frameResult:
 			r.Result = content
 			return r, nil

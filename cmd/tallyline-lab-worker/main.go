@@ -3,9 +3,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 
+	"ferrowmere.coop/tallyline/internal/platform/hugepage"
 	"ferrowmere.coop/tallyline/lab/fleet"
 )
 
@@ -14,5 +16,6 @@ func main() {
 		fmt.Fprintln(os.Stderr, "tallyline-lab starts this program itself. Keep the two in one folder.")
 		os.Exit(2)
 	}
+	go hugepage.Keep(context.Background())
 	fleet.Serve(os.Stdin, os.Stdout)
 }

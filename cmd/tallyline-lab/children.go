@@ -8,7 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/lab/rig"
 )
 
-// The lab starts itself with these commands. They are of no use by hand.
+// The lab starts itself with these commands. A run on many machines starts its liar by hand.
 
 func liarCommand() *cobra.Command {
 	var dir string

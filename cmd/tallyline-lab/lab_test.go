@@ -126,6 +126,19 @@ func TestTheReportShowsThatEachFaultHappened(t *testing.T) {
 	expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
 }
 
+func TestLong_TheStewardsRecoverWithALossAndThenWithoutOne(t *testing.T) {
+	takeTurn(t)
+	var r report.Report
+	if call(t, 0, &r, "run", "../../workloads/recovery.json", "--scale", "0.02"); t.Failed() {
+		return
+	}
+	for i, loss := range []int64{1, 0} {
+		evidence := r.Faults[2*i+1].Evidence
+		expect(t, "the epoch and the losses", [2]int64{evidence["new_epoch"], evidence["accepted_loss"]}, [2]int64{int64(i + 1), loss})
+	}
+	expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
+}
+
 func TestLong_ASoakKeepsEveryPromise(t *testing.T) {
 	takeTurn(t)
 	call(t, 0, new(soakResult), "soak", "--seed", "1")

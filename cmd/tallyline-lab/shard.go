@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/lab"
 	"ferrowmere.coop/tallyline/lab/fleet"
+	"ferrowmere.coop/tallyline/lab/usage"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -206,6 +208,8 @@ func checkCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
+			// The heap would otherwise grow to twice what is in use, which for a federation is more than a machine of 32 GB has.
+			debug.SetMemoryLimit(usage.Memory() * 5 / 6)
 			result, err := lab.LoadResults(args[1:])
 			if err != nil {
 				return nil, err

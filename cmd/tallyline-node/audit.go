@@ -46,7 +46,7 @@ func (r audited) Text(w io.Writer) {
 	if r.Height > r.Certified {
 		fmt.Fprintf(w, "The blocks after %d keep the rules, but no certificate here shows that the committee agreed on them.\n", r.Certified)
 	}
-	if r.OpeningDebts > 0 {
+	if r.OpeningDebts > 0 || r.OpeningCredits > 0 {
 		fmt.Fprintf(w, "Opening balances, on the stewards' word: %s below zero, and %s above.\n", r.OpeningDebts, r.OpeningCredits)
 	}
 	if r.Unopened > 0 {

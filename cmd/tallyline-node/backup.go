@@ -126,12 +126,14 @@ func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cl
 	if err != nil {
 		return nil, err
 	}
-	height, err := store.Copy(ctx, disk.OS, source.StoreDir(), target.StoreDir(), func(epoch uint32) error {
+	progress := cli.NewProgress()
+	defer progress.End()
+	height, err := store.Copy(ctx, disk.OS, source.StoreDir(), target.StoreDir(), &store.CopyWatcher{Progress: progress.Show, Ready: func(epoch uint32) error {
 		if restoring { // Its peers give a node the handovers that it lacks.
 			epoch = 0
 		}
 		return membership.CopyHandovers(source, target, epoch) // A block cannot be replayed without its epoch's.
-	})
+	}})
 	if err != nil {
 		return nil, err
 	}

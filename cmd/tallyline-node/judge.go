@@ -62,12 +62,15 @@ func (s *committeeStatus) judgeRebuilds() {
 		case n.Indexing:
 			s.warn("%s is building its index again, and gives no statements or news until it has. It is at block %d of %d.", n.Name, n.Indexed, n.Applied)
 		}
+		if n.Damaged {
+			s.warn("%s has damage in its archive, which its peers have yet to mend.", n.Name)
+		}
 		if n.Indexing && s.Spare > 0 && n.State == api.Ready { // It still votes, so it cannot cost the quorum.
 			s.Spare--
 		}
 	}
 	s.WholeArchives = len(those(s.Nodes, func(n nodeStatus) bool { return n.IsWhole() && n.State != lying && n.State != earlier }))
-	if s.WholeArchives <= s.Quorum && slices.ContainsFunc(s.Nodes, func(n nodeStatus) bool { return n.Lacking > 0 || n.Snapshot != nil }) {
+	if s.WholeArchives <= s.Quorum && slices.ContainsFunc(s.Nodes, func(n nodeStatus) bool { return n.Lacking > 0 || n.Damaged || n.Snapshot != nil }) {
 		s.warn("only %d archives are whole. Empty no other node until more are.", s.WholeArchives)
 	}
 }

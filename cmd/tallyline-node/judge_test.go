@@ -39,6 +39,11 @@ func TestNodesAreSpareOnlyIfAnyOfThemCouldStop(t *testing.T) {
 				}
 			}
 		}, 0, "only 5 archives are whole"},
+		"two have damage": {func(n []nodeStatus) {
+			for i := range n {
+				n[i].Intact, n[i].Damaged = true, i < 2
+			}
+		}, 2, "only 5 archives are whole"},
 		"all build their index": {func(n []nodeStatus) {
 			for i := range n {
 				n[i].Indexing = true

@@ -21,7 +21,7 @@ func limitGarbage(ctx context.Context) {
 	// GOGC=200 showed no gain in one run, and took 483 MiB against 362 (journal/cost-of-a-sync.md).
 	for os.Getenv("GOGC") == "" && throttle.Sleep(ctx, time.Second) == nil {
 		metrics.Read(live)
-		if fitting := max(100*garbageBytes/max(live[0].Value.Uint64(), garbageBytes), 20); fitting != percent {
+		if fitting := max(100*garbageBytes/max(live[0].Value.Uint64(), garbageBytes), 5); fitting != percent {
 			percent = fitting
 			debug.SetGCPercent(int(percent))
 		}

@@ -8,6 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/platform/hugepage"
 )
 
 func runCommand() *cobra.Command {
@@ -31,6 +32,7 @@ if it cannot safely go on, as when its disk is full. With --json, logs are JSON.
 				return nil, err
 			}
 			go limitGarbage(cmd.Context())
+			go hugepage.Keep(cmd.Context())
 			return nil, node.Run(cmd.Context(), node.Config{Home: folder, Log: newLogger(cmd, level), Build: cli.Build()})
 		}),
 	}

@@ -168,8 +168,12 @@ func (s committeeStatus) Text(w io.Writer) {
 			fmt.Fprintf(table, "%s\t%s\t%s\t\t\t\t\t\t\t\t%q\n", n.Name, n.Address, n.State, n.Problem)
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\t%d\t%d\t%d\t%.60q\t%d\t%d ms\n",
-			n.Name, n.Address, n.State, n.Voting, n.Applied, n.Certified, n.Peers, n.Waiting, n.Build, n.Rules, n.Millis)
+		var certified, peers any = n.Certified, n.Peers
+		if n.Frozen != nil { // It shows no certificate, and counts only its peers in consensus.
+			certified, peers = "-", "-"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\t%v\t%v\t%d\t%.60q\t%d\t%d ms\n",
+			n.Name, n.Address, n.State, n.Voting, n.Applied, certified, peers, n.Waiting, n.Build, n.Rules, n.Millis)
 	}
 	table.Flush()
 	for _, warning := range s.Warnings {

@@ -98,16 +98,15 @@ func (p *payer) payBatch(d *device.Device, path string, preview bool) (cli.Resul
 	for i, row := range b.Payments {
 		bills[i] = device.Bill{To: row.To, Amount: row.Amount, Ref: row.Ref}
 	}
-	if b.Total, b.Preview = member.TotalOf(bills), preview; preview {
-		status, err := d.Status()
-		b.Remaining = status.Remaining
-		return b, err
-	}
 	var saved member.Batch
-	err = p.withCredit(d, b.Total, &saved.Remaining, func(s *session) (fetched bool, err error) {
-		saved, err = member.Account{Device: d}.PayBatch(s.ctx, s.Client, p.id, bills)
-		return saved.Fetched, err
-	})
+	if b.Total, b.Preview = member.TotalOf(bills), preview; preview {
+		saved.Batch, err = d.CheckBatch(bills)
+	} else {
+		err = p.withCredit(d, b.Total, &saved.Remaining, func(s *session) (fetched bool, err error) {
+			saved, err = member.Account{Device: d}.PayBatch(s.ctx, s.Client, p.id, bills)
+			return saved.Fetched, err
+		})
+	}
 	if bad, is := errors.AsType[*device.BadRow](err); is {
 		return nil, fmt.Errorf("nothing was paid: %s: %w", path, sheet.Refuse(b.Payments[bad.Index].Line, "%v", bad.Cause))
 	} else if client.DoesNotFit(err) {

@@ -173,8 +173,8 @@ func (b oneBill) Text(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
-	if excess := b.Paid - b.Refunded - b.Asked; excess > 0 && b.Asked > 0 {
-		fmt.Fprintf(w, "Warning: that is %s too much; `tallyline refund` pays it back.\n", excess)
+	if b.Excess > 0 {
+		fmt.Fprintf(w, "Warning: that is %s too much; `tallyline refund` pays it back.\n", b.Excess)
 	} else if b.Due > 0 {
 		fmt.Fprintf(w, "%s is due. This asks for it:\n%s\n", b.Due, b.Link)
 	}

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"errors"
+	"crypto/ed25519"
 	"fmt"
 	"os"
 
@@ -20,28 +20,39 @@ func appointBookkeeperCommand() *cobra.Command {
 
 The bookkeeper gives it as --bookkeeper to "tallyline balance" and "tallyline statement",
 or signs in to the console with it. It is not one of the five devices.
-"tallyline bookkeeper dismiss" withdraws it, and so does a new recovery key.`,
+"tallyline bookkeeper dismiss" withdraws it, and so does a new recovery key.
+If this is cut off, run it again.`,
 		Args: cobra.NoArgs,
 	}
 	path := cmd.Flags().String("new", "", "the new `FILE` to write the bookkeeper's key to")
 	cli.Require(cmd, "new")
 	return online(cmd, byRecovery|onAccount, func(s *session, _ []string) (cli.Result, error) {
 		result := done{Action: protocol.AppointBookkeeper, Account: s.account, text: fmt.Sprintf("The key in %s reads account %s, and cannot pay.", *path, s.account)}
-		if earlier, err := keyfile.ReadBookkeeper(*path); err == nil && earlier.Account == s.account {
-			// It is never appointed again, since it may have been withdrawn.
-			if _, err = s.Reader(earlier.Key).Account(s.ctx, s.account); protocol.CodeOf(err) == protocol.NotAllowed {
-				err = cli.Errorf("file_exists", "the key in %s has been withdrawn, or never came into use; choose another path", *path)
-			}
-			return result, err
+		bookkeeper, unread := keyfile.ReadBookkeeper(*path)
+		if unread != nil || bookkeeper.Account != s.account {
+			bookkeeper = keyfile.NewBookkeeper(s.account)
+		} else if _, err := os.Lstat(*path + keptOrderSuffix); err != nil { // It is never appointed again, since it may have been withdrawn.
+			return result, s.checkReads(*path, bookkeeper.Key)
 		}
-		bookkeeper := keyfile.NewBookkeeper(s.account)
-		if err := keyfile.Create(*path, bookkeeper.Text()); err != nil {
+		action := protocol.Action{Kind: protocol.AppointBookkeeper, Account: s.account, Key: protocol.PublicKeyOf(bookkeeper.Key)}
+		file, resumed, err := s.keepKey(*path, action, func() error { return keyfile.Create(*path, bookkeeper.Text()) })
+		if err != nil {
 			return nil, err
+		} else if _, err := s.sendKept(file, resumed); err != nil {
+			return nil, s.keyFailed(*path, resumed, err)
 		}
-		_, err := s.give(protocol.Action{Kind: protocol.AppointBookkeeper, Account: s.account, Key: protocol.PublicKeyOf(bookkeeper.Key)})
-		if err != nil && !s.isUndecided(err) {
-			err = errors.Join(err, os.Remove(*path))
+		if s.finished = file.path; resumed {
+			err = s.checkReads(*path, bookkeeper.Key)
 		}
 		return result, err
 	})
+}
+
+// checkReads refuses a key that an earlier run made, and that does not read the account.
+func (s *session) checkReads(path string, key ed25519.PrivateKey) error {
+	_, err := s.Reader(key).Account(s.ctx, s.account)
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		return cli.Errorf("file_exists", "the key in %s has been withdrawn, or never came into use; choose another path", path)
+	}
+	return err
 }

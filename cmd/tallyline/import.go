@@ -48,12 +48,14 @@ func importCommand() *cobra.Command {
 
 It names any other columns, and leaves them out, but it refuses a row of totals.
 Semicolons or tabs may stand for commas. Every line is checked before any account is opened.
-The balances must add up to zero, and none may be beyond its limit.
+The balances must add up to zero, and none may be beyond its limit. A ledger takes one list
+of balances, unless --ref names further books, such as those of a cooperative that joins it.
 It stops to warn of names that are there twice, have an account, or wait in the inbox.
 The account numbers and new recovery keys are written to DIR/accounts.csv.
 With --invite it has invitations instead, and each member makes a key that you never see.
 
-If this is cut off, run it again: no account is opened twice.
+If this is cut off, run it again: no account is opened twice. If it has balances and cannot
+be finished, use "tallyline account undo-import".
 If more stewards must sign, add --propose, or have DIR/orders.json signed with
 "tallyline order sign". Run it again once they have, to get accounts.csv.`,
 		Args: cobra.ExactArgs(1),
@@ -66,6 +68,7 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 	// invitation lasts only 30 days. Turn it on whenever members join by themselves. It has no gain to measure (journal/moving-in.md).
 	invite := cmd.Flags().Bool("invite", false, "give each member an invitation, which works once within 30 days, in place of a recovery key")
 	wallet := cmd.Flags().String("wallet", "", "with --invite: the wallet's `URL`, to write each invitation as a link")
+	ref := cmd.Flags().String("ref", "", "the `NAME` under which further books bring their balances once")
 	return online(proposable(cmd), byStewards|byClerk, func(s *session, args []string) (cli.Result, error) {
 		job := &importJob{session: s, path: args[0], namesakes: *namesakes, invite: *invite}
 		job.dir = cmp.Or(*dir, strings.TrimSuffix(job.path, filepath.Ext(job.path))+".import")
@@ -75,9 +78,39 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 			}
 			job.link = strings.TrimSuffix(*wallet, "/") + "/#invited/"
 		}
+		var err error
+		if job.ref, err = steward.BooksRef(*ref); err != nil {
+			return nil, cli.Usagef("%v", err)
+		}
 		return job.run()
 	})
 }
+
+func undoImportCommand() *cobra.Command {
+	return online(draftable(&cobra.Command{
+		Use:   "undo-import --charter FILE --key FILE",
+		Short: "Undo an import of balances that is not finished (stewards)",
+		Long: `Undo an import of balances that is not finished.
+
+The debts that it has entered go back, the accounts that it has opened are closed, and their
+old numbers are free again. Any payment that they have made or had meanwhile stands.
+Then import the right file with a new --ref. An import whose rows are all in cannot be undone.`,
+		Args: cobra.NoArgs,
+	}), byStewards, func(s *session, _ []string) (cli.Result, error) {
+		result, err := s.order(protocol.Action{Kind: protocol.UndoMove})
+		if _, isDone := result.(done); isDone && err == nil || protocol.CodeOf(err) == protocol.NotWaiting { // an earlier run may have been cut off here
+			if _, err := s.mover().Settle(s.ctx); err != nil {
+				return nil, fmt.Errorf("no import waits for rows now, but the committee may still be closing accounts: %w", err)
+			}
+		}
+		if protocol.CodeOf(err) == protocol.NotWaiting {
+			err = cli.Errorf(protocol.NotWaiting, "no import of balances is unfinished, so there is none to undo")
+		}
+		return result, err
+	})
+}
+
+func (s *session) mover() steward.Mover { return steward.Mover{Client: s.Client, Key: s.keys[0]} }
 
 func (j *importJob) run() (cli.Result, error) {
 	if err := j.read(); err != nil {
@@ -94,13 +127,13 @@ func (j *importJob) run() (cli.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := j.setAsideIfVoid(in); err != nil {
+	if err := cmp.Or(j.setAsideIfVoid(in), j.setAsideIfUndone()); err != nil {
 		return nil, err
 	}
 	if err := j.fitList(); err != nil {
 		return nil, fmt.Errorf("%s: %w; nothing was imported", j.path, err)
 	}
-	resumed, err := j.list.Begun(j.ctx, j.reader())
+	resumed, err := j.mover().Check(j.ctx, j.list, j.ref, j.progressed)
 	if resumed = resumed || j.has(planName); err == nil && !resumed {
 		err = j.warnOfDuplicates(in)
 	}
@@ -186,11 +219,31 @@ func (j *importJob) setAsideIfVoid(in steward.Inbox) error {
 			continue
 		}
 		fmt.Fprintf(os.Stderr, "Proposal %s was %s, and opened no account, so this is a new import.\n", p.ID, p.State)
-		for _, name := range []string{ordersName, planName} {
-			err := os.Rename(filepath.Join(j.dir, name), filepath.Join(j.dir, p.ID.String()+"."+name))
-			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+		if err := j.setAside(p.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setAsideIfUndone makes room for an import under a new reference, if the stewards have undone the folder's.
+func (j *importJob) setAsideIfUndone() error {
+	var plan importPlan
+	if getJSON(filepath.Join(j.dir, planName), &plan) != nil || plan.Ledger != j.Roster().Ledger || j.ref == "" || j.ref == plan.Books.Ref {
+		return nil
+	}
+	if undone, err := j.mover().IsUndone(j.ctx, plan.Books); !undone {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "The import in %s was undone, so this is a new one.\n", j.dir)
+	return j.setAside(plan.Books.RefName())
+}
+
+func (j *importJob) setAside(prefix protocol.ShortHash) error {
+	for _, name := range []string{ordersName, planName} {
+		err := os.Rename(filepath.Join(j.dir, name), filepath.Join(j.dir, prefix.String()+"."+name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
 	return nil
@@ -206,6 +259,7 @@ type importPlan struct {
 	Redrafted bool           `json:"redrafted,omitzero"`
 	Invite    bool           `json:"invite,omitzero"`
 	Numbered  bool           `json:"numbered,omitzero"` // it brings the old numbers, which under version 1 of the rules it could not
+	Books     protocol.Books `json:"books,omitzero"`
 }
 
 type importJob struct {
@@ -214,6 +268,7 @@ type importJob struct {
 	path, dir         string // of the file, and of the import's folder
 	namesakes, invite bool
 	link              string // what goes before an invitation
+	ref               string
 
 	list   steward.MemberList
 	source protocol.Hash // of the file
@@ -250,6 +305,7 @@ func (j *importJob) fitList() (err error) {
 	if getJSON(filepath.Join(j.dir, planName), &plan) == nil && !plan.Numbered {
 		j.list = j.list.WithoutNumbers()
 	}
+	j.ref = cmp.Or(j.ref, plan.Books.Ref)
 	for _, heading := range j.list.Unused {
 		fmt.Fprintf(os.Stderr, "The column %q is left out.\n", heading)
 	}
@@ -264,10 +320,12 @@ func (j *importJob) prepare(now protocol.Time) error {
 	plan, err := j.loadPlan(j.source, now)
 	if err != nil {
 		return err
+	} else if j.ref != plan.Books.Ref && plan.Books != (protocol.Books{}) {
+		return cli.Errorf("import_changed", "the import in %s began under another reference; finish it without --ref, or if it was never sent, start afresh with another --out", j.dir)
 	} else if j.invite && !plan.Invite {
 		return cli.Errorf("import_changed", "the import in %s began with recovery keys; finish it without --invite, or if it was never sent, start afresh with another --out", j.dir)
 	}
-	j.plan, j.Import = plan, steward.Import{Members: j.list.Members, Seen: plan.Seen, Secret: steward.Secret(plan.Secret), Expires: plan.Expires, Invite: plan.Invite}
+	j.plan, j.Import = plan, steward.Import{Members: j.list.Members, Seen: plan.Seen, Secret: steward.Secret(plan.Secret), Expires: plan.Expires, Invite: plan.Invite, Ref: plan.Books.Ref}
 	j.file = &orderFile{filepath.Join(j.dir, ordersName), j.Roster(), j.Orders()}
 	j.file.orders.Sign(plan.Ledger, j.keys...)
 
@@ -286,7 +344,7 @@ func (j *importJob) loadPlan(source protocol.Hash, now protocol.Time) (plan impo
 	path, ledger := filepath.Join(j.dir, planName), j.Roster().Ledger
 	text, err := keyfile.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		plan = importPlan{Ledger: ledger, Source: source, Invite: j.invite, Numbered: j.list.HasNumbers(), Seen: j.Point(), Expires: now.Add(protocol.PeriodOf(steward.ImportLife))}
+		plan = importPlan{Ledger: ledger, Source: source, Invite: j.invite, Books: protocol.BooksOf(j.list.Members, j.ref), Numbered: j.list.HasNumbers(), Seen: j.Point(), Expires: now.Add(protocol.PeriodOf(steward.ImportLife))}
 		rand.Read(plan.Secret[:])
 		if text, err = json.Marshal(plan); err != nil {
 			return plan, err
@@ -318,7 +376,7 @@ func (j *importJob) submit() (cli.Result, error) {
 }
 
 func (j *importJob) writeAccounts(opened []protocol.AccountID) (cli.Result, error) {
-	if err := j.file.orders.AwaitCredits(j.ctx, j.Client, j.reader()); err != nil {
+	if err := j.mover().AwaitCredits(j.ctx, j.file.orders[0].Action.Books); err != nil {
 		return nil, fmt.Errorf("the accounts are open, and the committee is still paying the balances above zero; run the same command again: %w", err)
 	}
 	result := imported{File: filepath.Join(j.dir, accountsName), Unused: j.list.Unused, Invited: j.Invite}

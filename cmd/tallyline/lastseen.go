@@ -49,10 +49,12 @@ func explainGap(refusal error, d *device.Device, amount protocol.Amount, fetched
 	heard, _ := d.LastHeard() // the refusal stands without it
 	view := heard.Account
 	gap := client.GapOf(status, view, amount, time.Now())
-	if err != nil || gap.Free == 0 && len(gap.Others) == 0 && gap.TiedUp == 0 {
+	cause, _, _ := strings.Cut(refusal.Error(), ";")
+	if state, cure := stoppage(view); state != "" && len(gap.Others) == 0 {
+		return cli.Errorf(protocol.CodeOf(refusal), "%s; as of %s, the account was %s, and got no refills; %s", cause, ago(gap.AsOf), state, cure)
+	} else if err != nil || gap.Free == 0 && len(gap.Others) == 0 && gap.TiedUp == 0 {
 		return refusal
 	}
-	cause, _, _ := strings.Cut(refusal.Error(), ";")
 	if status.Expired {
 		cause = refusal.Error() // keep the advice to sync, which must come first
 	}
@@ -74,6 +76,20 @@ func explainGap(refusal error, d *device.Device, amount protocol.Amount, fetched
 		ways += "; if you pay mostly from this device, `tallyline device main` and `sync --want auto` give it a larger share"
 	}
 	return cli.Errorf(protocol.CodeOf(refusal), "%s; as of %s, %s; %s", cause, ago(gap.AsOf), strings.Join(places, ", "), ways)
+}
+
+// stoppage says what keeps all of an account's devices from its credit, if anything does, and how to end that.
+func stoppage(view *protocol.AccountView) (state, cure string) {
+	switch {
+	case view == nil:
+	case view.Closed:
+		return "closed", "ask the stewards"
+	case view.Suspended:
+		return "suspended", "ask the stewards, and then sync"
+	case view.Paused:
+		return "paused", "see `tallyline account resume`, and then sync"
+	}
+	return "", ""
 }
 
 // waysToPay advises only what would have been enough. fetched says that the committee has just answered a fetch.

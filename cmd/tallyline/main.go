@@ -23,7 +23,7 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand(), serveCommand())
 	section(root, "Accounts and devices:",
 		cli.Group("account", "Open, find, limit, pause, suspend and close accounts",
-			openCommand(), importCommand(), inviteCommand(), acceptCommand(), listCommand(), checkCommand(), limitsCommand(), replaceRecoveryCommand()),
+			openCommand(), importCommand(), undoImportCommand(), inviteCommand(), acceptCommand(), listCommand(), checkCommand(), limitsCommand(), replaceRecoveryCommand()),
 		cli.Group("device", "Add, cap and retire devices, choose the main one, and report them lost",
 			addCommand(), newCommand(), joinCommand(), mainCommand(), signalCommand(), moveCommand(), retireCommand()),
 		cli.Group("bookkeeper", "Let a bookkeeper read the account, and take that back", appointBookkeeperCommand()))

@@ -41,6 +41,12 @@ var whyGivenBack = map[protocol.Code]string{
 	protocol.Barred:       "its grant had expired, and it is barred",
 }
 
+var whatIsUndone = map[protocol.ActionKind]string{
+	protocol.ReportLost:      "a device that was retired or reported lost can read and pay again. Report it lost again",
+	protocol.ReplaceRecovery: "an earlier recovery key may work again. Unless you have replaced it since, do that again",
+	protocol.Pause:           "the account is no longer paused. Pause it again if it should be",
+}
+
 func (n notices) print(w io.Writer) {
 	printOverdue(w, n.Overdue)
 	for _, n := range n.Notices {
@@ -53,6 +59,8 @@ func (n notices) print(w io.Writer) {
 			fmt.Fprintf(w, "Refused: %v.\n", n.Problem())
 		case device.DeviceStopped:
 			fmt.Fprintf(w, "Stopped: %v.\n", device.Stop(n.Why))
+		case device.OrderUndone:
+			fmt.Fprintf(w, "Warning: the committee has lost records, so %s.\n", whatIsUndone[protocol.ActionKind(n.Why)])
 		case device.ListUnreadable:
 			fmt.Fprintln(w, "Warning: this device's file `sales.db` was missing, out of date or damaged, so receipts and bills may be missing. Check the disk. A sync fetches the statement again.")
 		}

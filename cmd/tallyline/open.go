@@ -108,10 +108,8 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 	}
 	result, err := s.sendKept(file, resumed)
 	switch d, isDone := result.(done); {
-	case err != nil && !resumed && !s.flags.propose && !s.isUndecided(err) && protocol.CodeOf(err) != "failed":
-		return nil, errors.Join(err, os.Remove(path), os.Remove(file.path)) // It was refused on its only try.
 	case err != nil:
-		return nil, fmt.Errorf("keep %s: %w", path, err)
+		return nil, s.keyFailed(path, resumed, err)
 	case isDone:
 		if err := keyfile.NumberRecovery(path, d.Account); err != nil {
 			return nil, err
@@ -127,24 +125,37 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 	return result, err
 }
 
-// keepNewKey makes a key in path, and its unsigned order beside it. If both are there, and the order is for just what
-// is asked now, it returns that. Without its order a key is never put to use, since it may be one that was stolen.
+// keyFailed keeps a new key and its order, unless that was refused on its only try.
+func (s *session) keyFailed(path string, resumed bool, err error) error {
+	if !resumed && !s.flags.propose && !s.isUndecided(err) && protocol.CodeOf(err) != "failed" {
+		return errors.Join(err, os.Remove(path), os.Remove(path+keptOrderSuffix))
+	}
+	return fmt.Errorf("keep %s: %w", path, err)
+}
+
+// keepNewKey is keepKey for a recovery key.
 func (s *session) keepNewKey(path string, action keyAction) (file *orderFile, resumed bool, err error) {
+	key, unread := keyfile.ReadRecovery(path)
+	if unread != nil {
+		key = protocol.NewRecoveryKey(s.account)
+	}
+	return s.keepKey(path, action(key.Public()), func() error { return keyfile.WriteRecovery(path, key) })
+}
+
+// keepKey has a key written to path, and its unsigned order beside it. If both are there, and the order is for just what
+// is asked now, it returns that. Without its order a key is never put to use, since it may be one that was stolen.
+func (s *session) keepKey(path string, action protocol.Action, write func() error) (file *orderFile, resumed bool, err error) {
 	if _, err := os.Lstat(path); err == nil {
-		key, err := keyfile.ReadRecovery(path)
-		if err == nil {
-			file, err = readOrderFile(path+keptOrderSuffix, s.Roster())
-		}
-		if err != nil || !file.orders.AsksSame(steward.Orders{{Action: action(key.Public())}}) {
+		file, err = readOrderFile(path+keptOrderSuffix, s.Roster())
+		if err != nil || !file.orders.AsksSame(steward.Orders{{Action: action}}) {
 			return nil, false, cli.Errorf("file_exists", "%s exists, and is never overwritten; choose another path", path)
 		}
 		return file, true, keyfile.SyncName(path) // the last try may have ended before that
 	}
-	key := protocol.NewRecoveryKey(s.account)
-	if err := s.checkSigners(action(key.Public())); err != nil {
+	if err := s.checkSigners(action); err != nil {
 		return nil, false, err
 	}
-	orders, err := s.draft(action(key.Public()))
+	orders, err := s.draft(action)
 	if err != nil {
 		return nil, false, err
 	}
@@ -152,7 +163,7 @@ func (s *session) keepNewKey(path string, action keyAction) (file *orderFile, re
 	if err := file.save(); err != nil {
 		return nil, false, err
 	}
-	if err := keyfile.WriteRecovery(path, key); protocol.CodeOf(err) == "file_exists" {
+	if err := write(); protocol.CodeOf(err) == "file_exists" {
 		return nil, false, errors.Join(err, os.Remove(file.path))
 	} else if err != nil { // The key may be there all the same, and is no use without its order.
 		return nil, false, err

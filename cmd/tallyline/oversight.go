@@ -50,8 +50,10 @@ func (o overview) Text(w io.Writer) {
 		line("  advanced", o.Advanced, "")
 		line("  free", o.ReserveFree, "")
 		line("Available to pay out", o.Funds, "")
-		if o.MovingIn > 0 {
-			line("Moving in", o.MovingIn, "held for an import that is not finished; run it again")
+		if o.RowsAwaited > 0 {
+			line("Moving in", o.MovingIn, "held for an import that lacks "+counted(o.RowsAwaited, "row")+"; run it again, or `account undo-import`")
+		} else if o.RowsToSettle > 0 {
+			line("Moving in", o.MovingIn, "the committee is still settling "+counted(o.RowsToSettle, "account"))
 		}
 		line("Dues owed", o.DuesOwed, "members pay "+o.Levy.Describe().String())
 	})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,7 +25,8 @@ func payCommand() *cobra.Command {
 		Use:   "pay --device DIR (ACCOUNT AMOUNT | REQUEST [AMOUNT] | --batch FILE --id NAME)",
 		Short: "Pay from this device's grant, and show the receipt",
 		Long: `Pay from this device's grant, and show the receipt. It uses the network only with
---name, or with --fetch if the payment does not fit.
+--name, with --fetch if the payment does not fit, or for a bill's link: if there is
+signal, it asks whether that is paid already, and has the payment confirmed at once.
 
 The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.
@@ -52,6 +54,7 @@ ref. It pays them all or none, and only once under its --id.`,
 	payer := payFlags(cmd)
 	file := cmd.Flags().String("batch", "", "pay each row of this CSV `FILE`")
 	preview := cmd.Flags().Bool("preview", false, "list the rows of a --batch, and pay nothing")
+	cmd.PreRun = func(*cobra.Command, []string) { debug.SetGCPercent(400) } // a long receipt makes some megabytes of garbage, just before the program ends
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
 		if len(args) == 0 {
 			return payer.payBatch(d, *file, *preview)
@@ -74,6 +77,7 @@ ref. It pays them all or none, and only once under its --id.`,
 			if err := payer.checkPayee(d, request.To); err != nil {
 				return bill, err
 			}
+			payer.askAbout(d, &request)
 			if bill.Amount, err = amountToPay(request, args, *part); err != nil {
 				return bill, err
 			}
@@ -155,6 +159,7 @@ type payer struct {
 	noteCutTo string // what the payment has of the request's note, if that is not all
 	id        string
 	fetch     bool
+	answered  bool // the committee has just answered about a link
 	timeout   cli.Duration
 }
 
@@ -167,7 +172,7 @@ func payFlags(cmd *cobra.Command) *payer {
 		p.id = name
 		return member.CheckID(name)
 	})
-	cmd.Flags().Var(&p.timeout, "timeout", "how long --fetch waits for each answer of the committee")
+	cmd.Flags().Var(&p.timeout, "timeout", "how long to wait for each answer of the committee")
 	return p
 }
 
@@ -224,7 +229,10 @@ func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Dr
 		saved, err = member.Account{Device: d}.Pay(s.ctx, s.Client, name, bill)
 		return saved.Fetched, err
 	})
-	if err == nil && saved.Fetched {
+	if err == nil && p.answered && !saved.Fetched {
+		p.handOver(d, &saved.Remaining)
+	}
+	if err == nil && (saved.Fetched || p.answered) {
 		err = problemOf(d, saved.Seq)
 	}
 	return saved.Paid, err

@@ -48,7 +48,7 @@ confirmed and that no archive holds are then lost; read the runbook first.`,
 		// Only config.json knows of a mirror, and a node may have been restored with an older one.
 		if terms.AcceptLoss && !terms.WithoutMirrors && !steward.SurveyArchives(s.ctx, transport, roster, terms.Without...).HasMirror() {
 			return nil, cli.Errorf(steward.TooFewArchives, "no node names a mirror, so this order would give up any blocks that only a mirror has; "+
-				"put the mirror in a node's config.json and restart that node, or add --without-mirrors if you have none")
+				"put the mirror in each node's config.json and restart the nodes, or add --without-mirrors if you have none")
 		}
 		// It never expires, so it needs no date from a committee that cannot answer.
 		file := &orderFile{s.flags.draft, roster, steward.Draft(action, time.Now())}

@@ -103,7 +103,8 @@ func (s standingOrders) Text(w io.Writer) {
 var whyUnpaid = map[protocol.Code]string{
 	protocol.OK:        "`tallyline sync` pays it",
 	protocol.OverGrant: "this device could not get the credit, and `tallyline balance` shows why; each sync tries again",
-	sales.NeedsReview:  "this device or the committee has lost records since it was added; check the order and its payee, and then `tallyline standing resume` or `cancel` it",
+	sales.Bounced:      "no member had the payee's number, so the payment came back; `tallyline standing cancel` the order, or `resume` it if the number is right",
+	sales.NeedsReview:  "the committee has lost records since it was added; check the order and its payee, and then `tallyline standing resume` or `cancel` it",
 }
 
 func printOverdue(w io.Writer, orders []sales.Standing) {

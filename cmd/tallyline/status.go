@@ -219,6 +219,10 @@ func (p payments) Text(w io.Writer) {
 
 func printPaidBills(w io.Writer, bills []sales.PaidBill) {
 	for _, bill := range bills {
-		fmt.Fprintf(w, "Request %s is paid: %s, by payment %s.\n", bill.Ref, bill.Paid, strings.Join(bill.Payments, " and "))
+		what := "Request " + bill.Ref
+		if bill.ID != "" {
+			what = "Bill " + bill.ID
+		}
+		fmt.Fprintf(w, "%s is paid: %s, by payment %s.\n", what, bill.Paid, strings.Join(bill.Payments, " and "))
 	}
 }

@@ -88,7 +88,7 @@ func syncCommand() *cobra.Command {
 
 // waitOutRush keeps a sync's appointments for as long as there is a rush.
 func (s *session) waitOutRush(r client.Exchanged) (_ client.Exchanged, err error) {
-	for err == nil && r.Synced.Rush && r.Appointment != nil {
+	for err == nil && r.Appointment.AtNode() {
 		r, err = s.comeBack(r)
 	}
 	return r, err

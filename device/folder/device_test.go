@@ -25,7 +25,7 @@ type market struct {
 	shop    protocol.AccountID
 }
 
-func newMarket(t *testing.T, storage device.Home) (*market, *device.Device) {
+func newMarket(t testing.TB, storage device.Home) (*market, *device.Device) {
 	m, key := &market{Committee: ledgertest.New(t)}, ledgertest.NewKey()
 	m.config = device.Config{Roster: m.Founding, Light: true}
 	account, id := m.Open(1e6, key)

@@ -12,13 +12,13 @@
 package folder
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -113,14 +113,16 @@ func (s *Storage) load() ([][]byte, bool, error) {
 	} else if err != nil {
 		return nil, false, err
 	}
+	var body bytes.Buffer
 	if m, ok := decodeMarker(header); ok && m == s.seen {
 		return nil, false, nil
+	} else if ok {
+		body.Grow(int(min(m.length, 1<<26)) + bytes.MinRead)
 	}
-	body, err := io.ReadAll(f)
-	if err != nil {
+	if _, err := body.ReadFrom(f); err != nil {
 		return nil, false, err
 	}
-	records, m, err := decodeLog(header, body)
+	records, m, err := decodeLog(header, body.Bytes())
 	if err != nil {
 		return nil, false, err
 	}
@@ -203,7 +205,7 @@ func (s *Storage) Replace(record []byte) error {
 }
 
 // MaybeSaved is the code of a write that failed so late that it may have taken effect.
-const MaybeSaved protocol.Code = "maybe_saved"
+const MaybeSaved = ordered.MaybeSaved
 
 func unsure(cause error) error {
 	return fmt.Errorf("%w (%w)", protocol.Errorf(MaybeSaved, "the disk failed, but this may have been saved all the same; do not pay in another way, but run the same command again"), cause)
@@ -214,23 +216,4 @@ func writeSynced(f file, data []byte, offset int64) error {
 		return err
 	}
 	return f.Sync()
-}
-
-// Mend implements device.Mendable. It keeps the damaged file under another name.
-func (s *Storage) Mend(fill func(ordered.Store) error) error {
-	table := filepath.Join(s.dir, TableName)
-	fresh := table + ".mended"
-	defer os.Remove(fresh + ".lock")
-	if err := errors.Join(os.RemoveAll(fresh), fill(boltfile.Open(fresh))); err != nil {
-		return err
-	}
-	keep := os.Link // which not every file system can
-	if info, err := os.Stat(table); err == nil && info.IsDir() {
-		keep = os.Rename
-	}
-	_ = keep(table, fmt.Sprintf("%s.damaged-%d", table, time.Now().Unix()))
-	if err := os.Rename(fresh, table); err != nil {
-		return err
-	}
-	return s.disk.Sync()
 }

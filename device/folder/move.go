@@ -26,7 +26,7 @@ func Move(from, to string, config device.Config, files ...string) error {
 
 func (s *Storage) move(fresh *Storage, config device.Config, files []string) error {
 	from, to := s.dir, fresh.dir
-	files = append(files, TableName)
+	files = append(files, TableName, BillsName)
 	if s.has(logName) {
 		if err := s.copyTo(fresh, config, files); err != nil {
 			return err

@@ -14,6 +14,9 @@ import (
 // MaxKey is the length of the longest key. No key is empty.
 const MaxKey = 512
 
+// Apart is the first byte of the keys of second copies. Where one wrong bit spoils a whole page, they share none with other rows.
+const Apart = 0
+
 // ErrCorrupt says that rows which were saved cannot be read. Its code is that of a damaged log.
 var ErrCorrupt error = protocol.Errorf("corrupt_log", "this device's records of payments are damaged; add a new device in its place")
 
@@ -56,6 +59,18 @@ type Writer interface {
 	Delete(key []byte)
 }
 
+// CopyOf returns the transaction that adds all the rows of another store.
+func CopyOf(other Store) func(Writer) error {
+	return func(w Writer) error {
+		return other.View(func(r Reader) error {
+			for key, value := range r.Ascend(nil, nil) {
+				w.Put(key, value)
+			}
+			return nil
+		})
+	}
+}
+
 // Prefix returns the bounds of the keys that begin with prefix, as in r.Ascend(Prefix(p)).
 func Prefix(prefix []byte) (from, to []byte) {
 	for i := len(prefix) - 1; i >= 0; i-- {
@@ -71,5 +86,6 @@ func Prefix(prefix []byte) (from, to []byte) {
 // A Scavenger is a Store that can find rows to which damage has cut the way.
 type Scavenger interface {
 	// Scavenge visits every whole row that it finds, in any order. Some may have been replaced or deleted. visit may keep them.
-	Scavenge(visit func(key, value []byte))
+	// It fails if something other than damage keeps it from looking.
+	Scavenge(visit func(key, value []byte)) error
 }

@@ -5,7 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	mathrand "math/rand/v2"
+	"slices"
 	"sync"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -18,6 +18,8 @@ type Pages interface {
 	Lock() (head []byte, err error)
 	// Read returns nil if there is no such page.
 	Read(number uint64) ([]byte, error)
+	// Numbers lists the pages that there are.
+	Numbers() ([]uint64, error)
 	// Write replaces pages, and deletes those that are nil. It does all of that or none, and durably if it succeeds.
 	Write(pages map[uint64][]byte) error
 	Unlock()
@@ -44,6 +46,8 @@ type Replaceable interface {
 	Store
 	// Replace makes the rows of another store the only ones, wholly or not at all.
 	Replace(with Store) error
+	// Erase deletes every row, and gives back the room that they took.
+	Erase() error
 }
 
 // Paged returns a store whose rows are a tree in pages. Their numbers say nothing about the rows, so encrypting
@@ -86,25 +90,57 @@ func (s *paged) Update(f func(Writer) error) (err error) {
 	return s.commit()
 }
 
-// Replace leaves the old pages where they are, but for the root. It cannot know their numbers, so it goes on from a random one far above them.
-func (s *paged) Replace(with Store) error {
+// withAll gives work the number of every page but the head, whatever the tree says.
+func (s *paged) withAll(work func(numbers []uint64) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, err := s.stored.Lock(); err != nil {
 		return err
 	}
 	defer s.stored.Unlock()
-	s.head = nil
-	_ = s.begin(nil) // only a stored head can be wrong
-	s.tree.lastPage = 1<<32 + mathrand.Uint64N(1<<48)
-	s.tree.changed(rootPage, new(page))
-	return with.View(func(r Reader) error {
-		for key, value := range r.Ascend(nil, nil) {
-			s.tree.Put(key, value)
+	numbers, err := s.stored.Numbers()
+	if err != nil {
+		return err
+	}
+	return work(slices.DeleteFunc(numbers, func(n uint64) bool { return n == 0 }))
+}
+
+// Scavenge implements Scavenger.
+func (s *paged) Scavenge(visit func(key, value []byte)) error {
+	return s.withAll(func(numbers []uint64) error {
+		for _, number := range numbers {
+			b, err := s.stored.Read(number)
+			if err != nil {
+				return err
+			}
+			if p := decodePage(b); p != nil && !p.branch {
+				for i := range p.rows {
+					key, value, _ := p.row(i)
+					visit(key, value)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (s *paged) Replace(with Store) error {
+	return s.withAll(func(numbers []uint64) error {
+		s.head = nil
+		_ = s.begin(nil) // only a stored head can be wrong
+		for _, number := range numbers {
+			s.tree.free(number)
+			s.tree.lastPage = max(s.tree.lastPage, number)
+		}
+		s.tree.changed(rootPage, new(page))
+		if err := CopyOf(with)(&s.tree); err != nil {
+			return err
 		}
 		return s.commit()
 	})
 }
+
+func (s *paged) Erase() error { return s.Replace(Memory()) }
 
 // begin forgets the pages in memory if another handle has written, or if the last transaction failed.
 func (s *paged) begin(stored []byte) error {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -52,9 +53,13 @@ func (t *Table) Ask(to protocol.AccountID, ref string, amount protocol.Amount, n
 	t.editBill(to, FirstRef(ref), func(b *bill) { b.asked, b.note = max(b.asked, amount), cmp.Or(note, b.note) })
 }
 
-// Request is Ask for a request that the device has just made.
-func (t *Table) Request(ref string, amount protocol.Amount, note string) {
+// Request is Ask for a request that the device has just made. It does nothing if another has the reference.
+func (t *Table) Request(ref string, amount protocol.Amount, note string) (taken bool) {
+	for range t.store.Ascend(ordered.Prefix(billKey(t.Account, FirstRef(ref)))) {
+		return true
+	}
 	t.editBill(t.Account, FirstRef(ref), func(b *bill) { b.asked, b.note, b.after = amount, note, t.lostVersion })
+	return false
 }
 
 // Print notes the price of a standing request, or 0 if it has none, under the reference that its payments will have.
@@ -109,7 +114,9 @@ type part struct {
 
 // partsOf lists the payments towards a bill, by its FirstRef.
 func (t *Table) partsOf(to protocol.AccountID, ref string) (parts []part) {
-	for _, s := range slices.AppendSeq(slices.Collect(t.unlisted(ref)), t.billed(to, ref)) {
+	word := ref[max(0, len(ref)-8):] // the start is like that of many others, and so slow to search for
+	own := t.unlisted(word, func(e *protocol.Entry) bool { return strings.HasPrefix(e.Ref, ref) })
+	for _, s := range slices.AppendSeq(slices.Collect(own), t.billed(to, ref)) {
 		if first, due, round := splitRef(s.Ref); first == ref && s.To == to && !s.isRefund() {
 			v := t.judge(s)
 			parts = append(parts, part{s, v.Progress, !v.Listed && s.Has(Shown) && t.received(s).Anonymous(), s.Amount, due, round})
@@ -375,17 +382,16 @@ func (t *Table) OpenBills() []OpenBill {
 	for to, ref := range t.bills([]byte{byBill}) {
 		look(to, ref)
 	}
-	for s := range t.unlisted("") {
-		if NamesTill(s.Ref) && s.Amount < DueIn(s.Ref) {
-			look(s.To, FirstRef(s.Ref))
-		}
+	for s := range t.unlisted("", func(e *protocol.Entry) bool { return NamesTill(e.Ref) && e.Amount < DueIn(e.Ref) }) {
+		look(s.To, FirstRef(s.Ref))
 	}
 	return slices.SortedFunc(maps.Keys(found), func(a, b OpenBill) int { return cmp.Or(cmp.Compare(a.Ref, b.Ref), cmp.Compare(a.To, b.To)) })
 }
 
 // A PaidBill is one of this device's requests that is paid for good, though it has not been shown every receipt.
 type PaidBill struct {
-	Ref      string          `json:"ref"` // as FirstRef gives it
+	ID       string          `json:"id,omitzero"` // the seller's own name for it, if any
+	Ref      string          `json:"ref"`         // as FirstRef gives it
 	Asked    protocol.Amount `json:"asked"`
 	Paid     protocol.Amount `json:"paid"`
 	Payments []string        `json:"payments"`
@@ -395,6 +401,9 @@ func (t *Table) paidBill(ref string) (b PaidBill, ok bool) {
 	asked := t.bill(t.Account, ref).asked
 	parts := believed(t.income(ref), asked)
 	b.Ref, b.Asked = ref, tally(parts, asked).Asked
+	if issued := t.lastSaid(ref); issued != nil && issued.ID != ref {
+		b.ID = issued.ID
+	}
 	for _, p := range t.lessRefunds(parts) {
 		if p.progress == Confirmed {
 			b.Paid, b.Payments, ok = b.Paid+p.amount, append(b.Payments, p.ID()), ok || !p.Has(Shown)

@@ -1,8 +1,11 @@
 package sales
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/device/ordered"
@@ -10,39 +13,67 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// An event is written in the transaction that causes it, by whichever program that is. So none is lost, and none tells of what was not saved.
+// An event is written in the transaction that causes it, by whichever program that is. So none tells of what was not saved.
 
-// An Event says that a bill, or a payment that belongs to none, has changed, or that a standing order is not paid.
+// An Event says that a bill, or a payment that belongs to none, has changed, that a standing order is not paid, or that events are lost.
 type Event struct {
-	Place    Place
+	Place Place
+	// Fact follows from what the event tells of, so that it is the same if that is told again.
+	Fact     [16]byte
 	Type     string
 	At       protocol.Time
 	Bill     *Issued
 	Payment  *Transfer
 	Standing *Standing
+	Loss     *Loss
 }
 
+// A Loss says that the device or the committee has lost records.
+type Loss struct {
+	Why   protocol.Code `json:"why"`   // Unreadable or ConfirmedBeforeLoss
+	Since protocol.Time `json:"since"` // each payment from then on is told of again
+}
+
+// Unreadable is the Loss of the table's own rows.
+const Unreadable protocol.Code = "unreadable"
+
 func (e *Event) walk(c *codec.Codec) {
+	c.Fixed(e.Fact[:])
 	codec.Blob(c, &e.Type)
 	codec.Signed(c, &e.At)
 	codec.Optional(c, &e.Bill, (*Issued).walk)
 	codec.Optional(c, &e.Payment, (*Transfer).walk)
-	codec.Optional(c, &e.Standing, (*Standing).walk)
+	codec.Optional(c, &e.Standing, (*Standing).walkTold)
+	codec.Optional(c, &e.Loss, func(l *Loss, c *codec.Codec) {
+		codec.Blob(c, &l.Why)
+		codec.Signed(c, &l.Since)
+	})
 }
 
-// A Place orders one device's events, first by the table's Version, which goes on rising even if the table is lost.
+// A Place orders one table's events, first by its Version, which goes on rising even if the table is lost.
 type Place struct {
-	device         protocol.DeviceID // not stored; it keeps another device from taking the place for one of its own
+	table          tableName // not stored; it keeps another table from taking the place for one of its own
 	version, index uint64
 }
 
-const placeFormat = "%d-%d-%d"
+// A tableName changes whenever the table loses rows.
+type tableName struct {
+	device      protocol.DeviceID
+	lostVersion uint64
+}
 
-func (p Place) String() string { return fmt.Sprintf(placeFormat, p.device, p.version, p.index) }
+func (t *Table) name() tableName { return tableName{t.Device, t.lostVersion} }
+
+const placeFormat = "%d-%d-%d-%d"
+
+func (p Place) String() string {
+	return fmt.Sprintf(placeFormat, p.table.device, p.version, p.index, p.table.lostVersion)
+}
 
 // ParsePlace reads what String gives. An empty text, or 0, is before every event.
 func ParsePlace(text string) (p Place, err error) {
-	if _, err := fmt.Sscanf(text, placeFormat, &p.device, &p.version, &p.index); text != "" && text != "0" && (err != nil || p.String() != text) {
+	_, err = fmt.Sscanf(text, placeFormat, &p.table.device, &p.version, &p.index, &p.table.lostVersion)
+	if text != "" && text != "0" && (err != nil || p.String() != text) {
 		return p, errBadCursor
 	}
 	return p, nil
@@ -52,151 +83,75 @@ func (p Place) in(kind byte) []byte { return keyOf(kind, p.version, p.index) }
 
 func (t *Table) placeAt(key []byte) Place {
 	version, rest := firstNumber(key)
-	return Place{t.Device, version, bigEndian(rest[1:])}
+	return Place{t.name(), version, bigEndian(rest[1:])}
 }
 
 var errBadCursor = protocol.Errorf(BadCursor, "this device did not give that cursor; leave it out to start from the oldest event")
 
-const (
-	eventLife         = protocol.Period(30 * 24 * time.Hour / time.Millisecond)
-	paymentsInAnEvent = 100
-)
+const eventLife = protocol.Period(30 * 24 * time.Hour / time.Millisecond)
 
 // following is the part of the head that says what the table keeps track of for a shop.
 type following struct {
-	issues bool          // it has issued bills
-	doubts bool          // some are pending only until the statement is whole
-	posts  bool          // events go in the outbox too
-	since  protocol.Time // when events began, or 0
-	gone   Place         // the newest event that has been dropped
+	billsSince protocol.Time // no issued bill was paid before it; 0 if there is none
+	doubts     bool          // a loss may have taken their payments, and the statement has yet to show which
+	gone       Place         // the newest event that has been dropped
 }
 
 func (f *following) walk(c *codec.Codec) {
-	c.Flags(&f.issues, &f.doubts, &f.posts)
-	codec.Signed(c, &f.since)
+	c.Flags(&f.doubts)
+	codec.Signed(c, &f.billsSince)
 	codec.Signed(c, &f.gone.version, &f.gone.index)
+}
+
+// follows reports whether a line of some date may pay an issued bill or make an event. It must then be fetched, however old it is.
+func (t *Table) follows(at protocol.Time) bool {
+	return at >= min(cmp.Or(t.billsSince, notYet), cmp.Or(t.EventsSince, notYet))
 }
 
 // Listen has the table keep events from now on. With post, each also waits in the outbox until it is Delivered.
 func (t *Table) Listen(post bool) {
-	if t.posts = post; t.since == 0 {
-		t.since = max(cmp.Or(t.Heard, t.Now), 1) // a clock that is fast must not hide payments
+	if t.EventsSince == 0 || t.Posts != post {
+		t.Version, t.Posts = t.Version+1, post
+		t.EventsSince = max(cmp.Or(t.EventsSince, t.Heard, t.Now), 1) // a clock that is fast must not hide payments
 	}
 }
 
-// changes are what one transaction has done, of which only the outcome is told.
-type changes struct {
-	bills    []string
-	payments []*change
-	byID     map[string]*change
-	last     Place
-}
-
-type change struct {
-	was Stage
-	is  *Transfer // nil if it has left the table
-}
-
-// note takes in that a row is being replaced.
-func (t *Table) note(old *Sale, was Verdict, s *Sale, is Verdict) {
-	if !t.issues && t.since == 0 {
+// emit adds an event that tells of a fact, unless that has survived a loss of rows. After an accepted loss, every fact is a new one.
+func (t *Table) emit(e Event, fact string) {
+	if t.EventsSince == 0 {
 		return
 	}
-	row := s
-	if row == nil {
-		row = old
+	path := t.Epoch
+	for path > 0 && t.Roster.OnPath(protocol.Stamp{Epoch: path - 1}) {
+		path--
 	}
-	if row.isRefund() {
-		for original := range t.under(spendKey(byNumber, row.Refund)...) {
-			t.noteBill(original)
-		}
-	} else if t.noteBill(row) {
-		return
-	}
-	if t.since == 0 || !row.Has(Shown) && row.settledAt() < t.since {
-		return
-	}
-	id := fmt.Sprint(row.ID(), row.Amount)
-	if row.Kind == protocol.MovedBySpend { // a receipt's row takes the place of its line's
-		id = fmt.Sprint(row.SpendID, row.Entry)
-	}
-	c := t.news.byID[id]
-	if c == nil {
-		if c = new(change); t.news.byID == nil {
-			t.news.byID = map[string]*change{}
-		}
-		t.news.byID[id], t.news.payments = c, append(t.news.payments, c)
-		if old != nil && !was.Hidden {
-			c.was = was.Progress.stage()
-		}
-	}
-	if lost := was.Listed && !t.Roster.OnPath(old.Line.Stamp); lost && (s == nil || is.Hidden) {
-		is = Verdict{State: State{Pending, ConfirmedBeforeLoss}}
-	} else if s == nil || is.Hidden {
-		return
-	}
-	c.is = new(t.transfer(row, is))
-	if c.is.Ref = row.Spelt().Ref; row.isRefund() {
-		c.is.RefundOf = spendName(row.Refund)
-	}
-}
-
-// noteBill reports whether a payment belongs to an issued bill, and has that one reviewed.
-func (t *Table) noteBill(s *Sale) bool {
-	ref := FirstRef(s.Ref)
-	if !s.billed() || s.To != t.Account || s.From == t.Account || TillOf(ref) != t.Device || t.store.Get(issuedKey(ref)) == nil {
-		return false
-	}
-	t.news.bills = append(t.news.bills, ref)
-	return true
-}
-
-func (t *Table) reviewBills() {
-	reviewed := map[string]bool{}
-	for _, ref := range t.news.bills {
-		if !reviewed[ref] {
-			reviewed[ref] = true
-			t.review(ref)
-		}
-	}
-	t.news.bills = nil
-}
-
-// tell ends a transaction with the events for what it has changed.
-func (t *Table) tell() {
-	if t.doubts && t.whole() {
-		t.doubts = false
-		for key := range t.store.Ascend(ordered.Prefix([]byte{unpaidBills})) {
-			_, ref := firstNumber(key)
-			t.news.bills = append(t.news.bills, string(ref))
-		}
-	}
-	t.reviewBills()
-	for _, c := range t.news.payments {
-		if p := c.is; p != nil && p.State != c.was {
-			way := "incoming."
-			if p.From != nil && *p.From == t.Account {
-				way = "outgoing."
-			}
-			t.emit(Event{Type: way + string(p.State), Payment: p})
-		}
-	}
-	if told := t.news.last.index; told > 0 {
-		t.dropOldEvents(2 * told)
-	}
-}
-
-func (t *Table) emit(e Event) {
-	if t.since == 0 {
+	hash := protocol.HashOf(fmt.Appendf(nil, "%x %d %s", t.Owner[:], path, fact))
+	if e.Fact, e.At = [16]byte(hash[:]), t.Now; t.lostVersion != 0 && t.store.Get(e.survivorKey()) != nil {
 		return
 	} else if t.news.last.index == 0 {
 		t.Version++
 		t.news.last.version = t.Version
 	}
 	t.news.last.index++
-	e.At = t.Now
-	if t.write(t.news.last.in(theEvents), e.walk); t.posts {
+	if t.write(t.news.last.in(theEvents), e.walk); t.Posts {
 		t.write(t.news.last.in(theOutbox), e.walk)
+	}
+}
+
+func (e *Event) survivorKey() []byte { return append([]byte{survivors}, e.Fact[:]...) }
+
+// keepSurvivors notes the events that a loss of rows has left, and posts them again, since it may have taken them from the outbox.
+func (t *Table) keepSurvivors() {
+	var keys [][]byte
+	for _, e := range t.eventsIn(theEvents, Place{}, math.MaxInt) {
+		t.Version = max(t.Version, e.Place.version) // its program may have died before the device noted that
+		if keys = append(keys, e.survivorKey()); t.Posts {
+			t.write(e.Place.in(theOutbox), e.walk)
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare) // a store takes many keys far quicker in order
+	for _, key := range keys {
+		t.store.Put(key, nil)
 	}
 }
 
@@ -207,13 +162,19 @@ func (t *Table) dropOldEvents(most uint64) {
 			return
 		}
 		t.gone, most = t.placeAt(key), most-1
-		t.store.Delete(key)
+		if t.store.Delete(key); t.lostVersion != 0 {
+			t.store.Delete(e.survivorKey())
+		}
 	}
 }
 
 // Events lists up to limit of those after a place, oldest first. It refuses to pass over any that it has dropped, unless it is asked for the oldest.
+// A place outlives a loss of rows, and leads to the event that tells of it.
 func (t *Table) Events(after Place, limit int) ([]Event, error) {
-	if after.version > t.Version || after != (Place{}) && after.device != t.Device {
+	if after.table.lostVersion < t.lostVersion && after.version >= t.lostVersion { // the device had not noted that its table got so far
+		after.version, after.index = t.lostVersion, 0
+	}
+	if after.version > t.Version || after.table.lostVersion > t.lostVersion || after != (Place{}) && after.table.device != t.Device {
 		return nil, errBadCursor
 	} else if after != (Place{}) && string(after.in(theEvents)) < string(t.gone.in(theEvents)) {
 		return nil, protocol.Errorf(BadCursor, "events are kept for 30 days, and some after that cursor are gone; look up the bills that you are waiting for, and go on with no cursor")
@@ -222,7 +183,12 @@ func (t *Table) Events(after Place, limit int) ([]Event, error) {
 }
 
 // Outbox is Events for those that are not Delivered yet. It keeps them however old they are.
-func (t *Table) Outbox(after Place, limit int) []Event { return t.eventsIn(theOutbox, after, limit) }
+func (t *Table) Outbox(after Place, limit int) []Event {
+	if after.table != t.name() {
+		after = Place{}
+	}
+	return t.eventsIn(theOutbox, after, limit)
+}
 
 // Delivered takes an event out of the outbox.
 func (t *Table) Delivered(event Place) { t.store.Delete(event.in(theOutbox)) }
@@ -233,7 +199,9 @@ func (t *Table) eventsIn(kind byte, after Place, limit int) (list []Event) {
 			break
 		}
 		e := Event{Place: t.placeAt(key)}
-		decode(value, e.walk)
+		if decode(value, e.walk); e.Bill != nil {
+			e.Bill.Excess = e.Bill.beyondAsked(e.Bill.Paid)
+		}
 		list = append(list, e)
 	}
 	return list

@@ -21,11 +21,25 @@ func (h *handIn) walk(c *codec.Codec) {
 }
 
 func (t *Table) handIn(k Key) (h handIn) {
-	t.read(keyOf(theHandIns, k.Number), h.walk)
+	if !t.read(keyOf(theHandIns, k.Number), h.walk) {
+		var second spare
+		t.read(keyOf(theSpares, k.Number), second.walk)
+		mustAgree(len(second.handIn.packed) == 0)
+	}
 	return h
 }
 
-// keepHandIn must be called within a change of the row.
+// addReceipt stores a new row with its hand-in. others are the rows with its number.
+func (t *Table) addReceipt(s *Sale, h handIn, others []*Sale) {
+	t.join(s, others)
+	t.last++
+	if s.Number = t.last; len(h.packed) > 0 {
+		t.keepHandIn(s, h)
+	}
+	t.add(s)
+}
+
+// keepHandIn must be called before the row is added, or within a change of it.
 func (t *Table) keepHandIn(s *Sale, h handIn) {
 	if s.Receipt.Stretched = 0; hasStretches(h.packed) {
 		s.Receipt.Stretched = len(h.packed)

@@ -5,15 +5,17 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // The first byte of a key says what it holds. The key of an index ends with that of its row.
 const (
+	theSpares    = ordered.Apart // by Key.Number
 	theHead      = 'A'
 	theAccount   = 'B'
-	theStanding  = 'C' // by ID; the first screen reads them, so they lie beside the head
+	theOverdue   = 'C' // what the last events said of standing orders
 	theIssued    = 'd' // by FirstRef
 	theEvents    = 'e' // by Place
 	theForgotten = 'g' // by device
@@ -26,9 +28,11 @@ const (
 	theOutbox    = 'y' // by Place
 
 	byBill      = 'b' // the payee and the FirstRef; the bill's own row has no more than that
+	survivors   = 'c' // the Facts of the events that a loss of rows has left
 	byOriginal  = 'f' // refunds, by the spend that they pay back
 	byNumber    = 'i' // a spend's device and number, or the height of any other movement
 	byBillName  = 'j' // the FirstRef of an issued bill
+	byPayee     = 'l' // what the account has paid
 	laterParts  = 'm'
 	byPayer     = 'o' // open receipts, by the payer's account
 	troubled    = 'p' // open receipts that are pending, or wait
@@ -126,7 +130,7 @@ func (u *trust) walk(c *codec.Codec) {
 type entry struct{ key, value []byte }
 
 // entries returns all that the indexes hold for a row, each index in its own place.
-func (t *Table) entries(s *Sale, v Verdict) (e [7]entry) {
+func (t *Table) entries(s *Sale, v Verdict) (e [8]entry) {
 	if s == nil {
 		return e
 	}
@@ -167,12 +171,16 @@ func (t *Table) entries(s *Sale, v Verdict) (e [7]entry) {
 	if v.Open && (v.Progress == Pending || s.Answer.Waits != protocol.OK) {
 		e[6].key = s.in(troubled)
 	}
+	if s.From == t.Account {
+		e[7].key = s.in(byPayee, uint64(s.To))
+	}
 	return e
 }
 
 // file replaces a row, and all that is derived from it. Either may be nil. It is the only writer of rows.
 func (t *Table) file(old *Sale, was Verdict, s *Sale, is Verdict) {
 	t.note(old, was, s, is)
+	t.fileSpare(old, s)
 	before := t.entries(old, was)
 	for i, e := range t.entries(s, is) {
 		moved := !bytes.Equal(e.key, before[i].key)

@@ -3,7 +3,6 @@ package sales
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -44,14 +43,13 @@ type Issued struct {
 	Pending   protocol.Amount `json:"pending"`
 	Refunded  protocol.Amount `json:"refunded"`
 	Due       protocol.Amount `json:"due"`
+	Excess    protocol.Amount `json:"excess,omitzero"` // paid beyond what was asked, and not refunded; it is not stored
 	Note      string          `json:"note,omitzero"`
 	Made      protocol.Time   `json:"made"`
 	Ref       string          `json:"ref"`
 	Payments  []Transfer      `json:"payments"`
 
 	cancelled bool
-	met       bool            // enough has been paid
-	early     protocol.Amount // what was refunded before that, and so had to be paid again
 }
 
 // A Transfer is a payment, as a shop is told of it.
@@ -67,7 +65,8 @@ type Transfer struct {
 	Ref      string              `json:"ref,omitzero"`      // outside one
 	RefundOf string              `json:"refund_of,omitzero"`
 
-	line Line // where it was confirmed, if it was
+	line  Line            // where it was confirmed, if it was
+	early protocol.Amount // what was refunded of it while its bill was unpaid, and so had to be paid again
 }
 
 func (b *Issued) walk(c *codec.Codec) {
@@ -75,9 +74,9 @@ func (b *Issued) walk(c *codec.Codec) {
 	walkUnless(c, &b.ID, b.Ref)
 	walkUnless(c, &b.State, IsConfirmed)
 	codec.Blob(c, &b.Note)
-	codec.Signed(c, &b.Asked, &b.Paid, &b.Confirmed, &b.Pending, &b.Refunded, &b.Due, &b.early)
+	codec.Signed(c, &b.Asked, &b.Paid, &b.Confirmed, &b.Pending, &b.Refunded, &b.Due)
 	codec.Signed(c, &b.Made)
-	c.Flags(&b.cancelled, &b.met)
+	c.Flags(&b.cancelled)
 	if codec.List(c, &b.Payments, math.MaxInt32, (*Transfer).walk); b.Payments == nil {
 		b.Payments = []Transfer{}
 	}
@@ -92,7 +91,7 @@ func (p *Transfer) walk(c *codec.Codec) {
 	codec.Blob(c, &p.Why)
 	codec.Optional(c, &p.From, func(from *protocol.AccountID, c *codec.Codec) { codec.Number(c, from) })
 	codec.Number(c, &p.To)
-	codec.Signed(c, &p.Amount, &p.Refunded)
+	codec.Signed(c, &p.Amount, &p.Refunded, &p.early)
 	p.line.Stamp.Walk(c)
 	codec.Signed(c, &p.line.At)
 }
@@ -120,7 +119,7 @@ func (b *Issued) unpaidKey() []byte { return append(keyOf(unpaidBills, uint64(b.
 
 // lastSaid returns a bill as it was when its payments last changed, or nil.
 func (t *Table) lastSaid(ref string) *Issued {
-	if b := new(Issued); t.issues && t.read(issuedKey(ref), b.walk) {
+	if b := new(Issued); t.billsSince != 0 && t.read(issuedKey(ref), b.walk) {
 		return b
 	}
 	return nil
@@ -132,13 +131,17 @@ func (t *Table) Issue(id, ref string, asked protocol.Amount) *Issued {
 		t.Ask(t.Account, ref, asked, "")
 		b := &Issued{ID: cmp.Or(id, ref), State: IsOpen, Asked: asked, Due: asked, Note: t.bill(t.Account, ref).note, Made: max(0, t.Now), Ref: ref}
 		t.fileIssued(b)
-		t.news.bills = append(t.news.bills, ref) // it may be paid already
+		t.news.bills, t.news.decided = append(t.news.bills, ref), true // it may be paid already
+		// A shop is spared this write to the record, which has noted that it keeps events, and so misses a lost table all the same.
+		if t.EventsSince == 0 {
+			t.Version++
+		}
 	}
 	return t.Issued(cmp.Or(id, ref))
 }
 
 func (t *Table) fileIssued(b *Issued) {
-	t.issues = true
+	t.billsSince = min(cmp.Or(t.billsSince, notYet), max(1, protocol.Time(BilledSince(b.Ref)*1000)))
 	if t.write(issuedKey(b.Ref), b.walk); b.ID != b.Ref {
 		t.store.Put(billNameKey(b.ID), []byte(b.Ref))
 	}
@@ -165,7 +168,7 @@ func (t *Table) Cancel(id string) *Issued {
 		b = t.lastSaid(b.Ref)
 		t.Version, b.cancelled = t.Version+1, true
 		t.fileIssued(b)
-		t.news.bills = append(t.news.bills, b.Ref)
+		t.news.bills, t.news.decided = append(t.news.bills, b.Ref), true
 		t.store.Put(forgetBillKey(t.bill(t.Account, b.Ref), t.Account, b.Ref), nil) // it may have been passed over
 	}
 	return t.Issued(id)
@@ -187,98 +190,6 @@ func (t *Table) UnpaidBills(after []byte, limit int) (list []*Issued, next []byt
 		}
 	}
 	return list, nil
-}
-
-// reckon brings a bill up to date. It remembers the payments that were confirmed, since their rows leave the window.
-func (t *Table) reckon(b Issued) *Issued {
-	parts, present := t.income(b.Ref), map[string]bool{}
-	var payments []Transfer
-	for i, kept := range t.lessRefunds(parts) {
-		p := t.transfer(kept.Sale, t.judge(kept.Sale))
-		p.Refunded = parts[i].amount - kept.amount
-		if payments = append(payments, p); p.From != nil { // a forgery must not hide the payment whose number it has
-			present[spendName(kept.SpendID)] = true
-		}
-	}
-	b.Payments = slices.DeleteFunc(slices.Clone(b.Payments), func(p Transfer) bool { return p.line == Line{} || present[withoutAlias(p.ID)] })
-	for i := range b.Payments {
-		p := &b.Payments[i]
-		p.State, p.Why = t.stageOfOld(p.line)
-	}
-	b.Payments = append(b.Payments, payments...)
-	b.addUp()
-	return &b
-}
-
-// stageOfOld judges a payment that was once confirmed, and that the table no longer lists.
-func (t *Table) stageOfOld(line Line) (Stage, protocol.Code) {
-	switch {
-	case t.Roster.OnPath(line.Stamp), line.At <= t.Floor.At:
-		return IsConfirmed, protocol.OK
-	case !t.whole():
-		return IsPending, ConfirmedBeforeLoss
-	}
-	return IsRefused, ConfirmedBeforeLoss
-}
-
-func (s Statement) whole() bool { return s.Behind == 0 && !s.Lacks() }
-
-func (b *Issued) addUp() {
-	sums, enough := map[Stage]protocol.Amount{}, max(1, b.Asked)
-	var ofParts protocol.Amount
-	b.Refunded = 0
-	for _, p := range b.Payments {
-		sums[p.State] = min(sums[p.State]+p.Amount, protocol.MaxAmount)
-		if b.Refunded += p.Refunded; p.Amount < enough {
-			ofParts += p.Refunded
-		}
-	}
-	paidBack := b.State == IsRefunded // all of it must then be paid again
-	if paidBack {
-		b.early = b.Refunded
-	} else if !b.met {
-		b.early = min(max(b.early, ofParts), b.Refunded)
-	}
-	b.Confirmed, b.Paid, b.Pending = sums[IsConfirmed], sums[IsConfirmed]+sums[IsAccepted], sums[IsPending]
-	enough += b.early
-	b.met, b.Due = b.Paid >= enough, max(0, b.Asked+b.early-b.Paid-b.Pending)
-	switch {
-	case b.met && b.Refunded >= b.Paid, paidBack && !b.met && b.Paid >= b.Refunded && b.Refunded > 0:
-		b.State, b.Due = IsRefunded, 0
-	case b.Confirmed >= enough:
-		b.State = IsConfirmed
-	case b.met:
-		b.State = IsAccepted
-	case b.cancelled:
-		b.State, b.Due = IsCancelled, 0
-	case b.Paid+b.Pending >= enough:
-		b.State = IsPending
-	case sums[IsRefused] > 0:
-		b.State = IsRefused
-	case b.Paid > b.early:
-		b.State = IsPartial
-	default:
-		b.State = IsOpen
-	}
-}
-
-// review files what has become of a bill, and tells of it if that is news.
-func (t *Table) review(ref string) {
-	was := t.lastSaid(ref)
-	if was == nil {
-		return
-	}
-	b := t.reckon(*was)
-	t.fileIssued(b)
-	t.doubts = t.doubts || b.State == IsPending && !t.whole()
-	same := func(p, q Transfer) bool { return p.State == q.State && p.Refunded == q.Refunded }
-	byID := func(list []Transfer) []Transfer {
-		return slices.SortedFunc(slices.Values(list), func(p, q Transfer) int { return cmp.Compare(p.ID, q.ID) })
-	}
-	if b.State != was.State || !slices.EqualFunc(byID(b.Payments), byID(was.Payments), same) {
-		b.Payments = b.Payments[max(0, len(b.Payments)-paymentsInAnEvent):]
-		t.emit(Event{Type: "bill." + string(b.State), Bill: b})
-	}
 }
 
 // forgetIssued drops a bill that has no name, when its request is forgotten.

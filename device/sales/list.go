@@ -1,9 +1,7 @@
 package sales
 
 import (
-	"bytes"
 	"cmp"
-	"iter"
 	"math"
 	"slices"
 	"strconv"
@@ -123,7 +121,7 @@ type Query struct {
 	From, To protocol.Time       // a To of 0 sets no bound
 	Oldest   bool                // oldest first
 	After    *Key                // where the last answer stopped
-	PaidTo   *protocol.AccountID // only payments to it, which is quicker than asking Keep
+	PaidTo   *protocol.AccountID // only the account's payments to it, which have an index
 	Keep     func(*Payment) bool // nil keeps all; it is not told what is Owed
 	Limit    int
 	Effort   int // the most rows to look at, or 0
@@ -131,34 +129,25 @@ type Query struct {
 
 // List answers a query. If there may be more, it also says where to go on.
 func (t *Table) List(q Query) (found []*Payment, next *Key) {
-	from, to := Key{Date: dateOf(q.From)}.in(theRows), []byte{theRows + 1}
+	from, to, order := Key{Date: dateOf(q.From)}, Key{lastDate, math.MaxUint64}, -1
 	if q.To != 0 {
-		to = Key{Date: dateOf(q.To)}.in(theRows)
+		to = Key{Date: dateOf(q.To)}
 	}
-	scan, order := t.store.Descend, -1
 	if q.Oldest {
-		scan, order = t.store.Ascend, +1
+		order = +1
 	}
 	if q.After != nil && q.Oldest {
-		from = append(q.After.in(theRows), 0)
+		from = Key{q.After.Date, q.After.Number + 1}
 	} else if q.After != nil {
-		to = q.After.in(theRows)
+		to = *q.After
 	}
-	compare := func(a, b *Sale) int {
-		return order * cmp.Or(cmp.Compare(a.Date, b.Date), cmp.Compare(a.Number, b.Number))
-	}
-	needed := cmp.Or(q.Effort, math.MaxInt)
-	if q.Keep == nil {
-		needed = max(1, q.Limit)
-	}
-	own := slices.SortedFunc(t.firstUnlisted(from, to, order, needed), compare)
 	found = []*Payment{}
 	looked := 0
-	for s := range merged(rows(scan(from, to)), own, compare) {
+	for s := range t.between(from, to, order, q.PaidTo) {
 		if looked++; looked > q.Effort && q.Effort > 0 {
 			return t.addBills(found), next
 		}
-		if v := t.judge(s); !v.Hidden && (q.PaidTo == nil || s.To == *q.PaidTo) {
+		if v := t.judge(s); !v.Hidden {
 			if p := t.describe(s, v); q.Keep == nil || q.Keep(p) {
 				if len(found) == max(1, q.Limit) {
 					return t.addBills(found), next
@@ -169,44 +158,6 @@ func (t *Table) List(q Query) (found []*Payment, next *Key) {
 		next = &s.Key
 	}
 	return t.addBills(found), nil
-}
-
-// firstUnlisted yields more than needed of the log's payments between two keys, if it has them: those with the first dates in an order.
-// A device that has long had no signal has thousands, and each that is yielded must be looked up in the table.
-func (t *Table) firstUnlisted(from, to []byte, order, needed int) iter.Seq[*Sale] {
-	var key []byte
-	rank := func(s *Sale) (_ int64, within bool) {
-		at := ownKey(s)
-		key = at.appendTo(append(key[:0], theRows))
-		return int64(order) * at.Date, bytes.Compare(from, key) <= 0 && bytes.Compare(key, to) < 0
-	}
-	var ranks []int64
-	for s := range t.Log.Payments(t.Recorded, "") {
-		if r, within := rank(s); within {
-			ranks = append(ranks, r)
-		}
-	}
-	slices.Sort(ranks)
-	return t.unlistedIf("", func(s *Sale) bool {
-		r, within := rank(s)
-		return within && r <= ranks[min(needed, len(ranks)-1)]
-	})
-}
-
-func merged(many iter.Seq[*Sale], few []*Sale, compare func(a, b *Sale) int) iter.Seq[*Sale] {
-	return func(yield func(*Sale) bool) {
-		for s := range many {
-			for ; len(few) > 0 && compare(few[0], s) < 0; few = few[1:] {
-				if !yield(few[0]) {
-					return
-				}
-			}
-			if !yield(s) {
-				return
-			}
-		}
-		slices.Values(few)(yield)
-	}
 }
 
 func (t *Table) describeAll(sales []*Sale) []*Payment {
@@ -221,15 +172,19 @@ func (t *Table) describeAll(sales []*Sale) []*Payment {
 
 // Troubled lists up to limit of the payments that are pending, were refused or wait, newest first, however old they are.
 func (t *Table) Troubled(limit int) []*Payment {
-	found := slices.Collect(t.unlistedIf("", func(s *Sale) bool { return t.judge(s).Progress == Refused }))
-	found = slices.AppendSeq(found, t.under(refusals))
+	found := slices.Collect(t.under(refusals))
+	for _, seq := range t.Log.Refused() {
+		if s := t.onlyInLog(seq); s != nil {
+			found = append(found, s)
+		}
+	}
 	refused := len(found)
 	for key := range t.store.Descend(ordered.Prefix([]byte{troubled})) {
 		if found = append(found, t.indexed(key)); len(found)-refused >= limit {
 			break
 		}
 	}
-	slices.SortFunc(found, func(a, b *Sale) int { return cmp.Or(cmp.Compare(b.Date, a.Date), byArrival(b, a)) })
+	slices.SortFunc(found, func(a, b *Sale) int { return b.compare(a.Key) })
 	return t.describeAll(found[:min(limit, len(found))])
 }
 
@@ -239,8 +194,11 @@ func (t *Table) Payment(id string) *Payment {
 	if words := strings.Split(id, "-"); err != nil && len(words) == 3 {
 		spend.Seq, _ = strconv.ParseUint(words[1], 10, 64) // the height
 	}
-	found := slices.Collect(t.unlistedIf("", func(s *Sale) bool { return s.SpendID == spend }))
-	for _, p := range t.describeAll(slices.AppendSeq(found, t.under(spendKey(byNumber, spend)...))) {
+	found := slices.Collect(t.under(spendKey(byNumber, spend)...))
+	if s := t.onlyInLog(spend.Seq); s != nil && s.SpendID == spend {
+		found = slices.Insert(found, 0, s)
+	}
+	for _, p := range t.describeAll(found) {
 		if p.ID == id {
 			return p
 		}

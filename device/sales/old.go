@@ -18,6 +18,7 @@ import (
 // Old reads what a device of the first format knew of its payments, and copies that into a table.
 type Old struct {
 	List      func(name string) ([][]byte, error) // reads one of the lists beside its record
+	Progress  func(done float64)                  // is told from time to time how far a copy has got, from 0 to 1
 	Epoch     uint32                              // the newest in its record
 	Untold    []OldVerdict
 	Unnoticed []protocol.SpendID // refusals
@@ -146,6 +147,7 @@ type copying struct {
 	steps    []func(*Table)
 	dates    map[string]string // the wallet's, in milliseconds
 	below    Gap               // where the next line goes
+	done     float64
 }
 
 // oldNumbers are set aside for the lines of the old statement, which are copied newest first.
@@ -155,7 +157,7 @@ const oldNumbers = 1 << 46
 func (o *Old) CopyTo(transact func(func(*Table)) error) (err error) {
 	defer ordered.Recover(&err)
 	c := &copying{Old: o, transact: transact, dates: map[string]string{}, below: Gap{next: oldNumbers}}
-	c.do(func(t *Table) { t.last, t.Reach = oldNumbers, Reach{1, t.Heard.Std().Unix()} })
+	c.do(func(t *Table) { t.last, t.Reach = oldNumbers, Reach{Version: 1, Billed: t.Heard.Std().Unix()} })
 	c.texts("dates", false, func(key, text string) { c.dates[key] = text })
 	c.copyReceipts()
 	c.texts("notes", false, func(key, note string) {
@@ -175,12 +177,16 @@ func (o *Old) CopyTo(transact func(func(*Table)) error) (err error) {
 }
 
 func (c *copying) do(step func(*Table)) {
-	if c.steps = append(c.steps, step); len(c.steps) == 4000 {
+	if c.steps = append(c.steps, step); len(c.steps) == 10_000 {
 		c.flush()
 	}
 }
 
+// receiptsShare is about how much of a busy till's copy goes on its receipts.
+const receiptsShare = 0.2
+
 func (c *copying) flush() {
+	c.Progress(c.done)
 	err := c.transact(func(t *Table) {
 		for _, step := range c.steps {
 			step(t)
@@ -261,7 +267,8 @@ func (c *copying) copyReceipts() {
 		return cmp.Or(cmp.Compare(a.header.At, b.header.At), cmp.Compare(a.header.Device, b.header.Device), cmp.Compare(a.header.Seq, b.header.Seq))
 	})
 	pages := map[int64]map[Ticket][]byte{}
-	for _, k := range all {
+	for i, k := range all {
+		c.done = receiptsShare * float64(i) / float64(len(all))
 		h := k.handIn
 		if k.page != 0 {
 			if len(pages) > 16 { // receipts that came together mostly share a page
@@ -340,10 +347,7 @@ func (c *copying) keep(t *Table, k *oldReceipt, s *Sale, h handIn) {
 	if len(h.packed) == 0 && !s.Has(Lapsed) {
 		s.Marks |= Bare
 	}
-	t.join(s, slices.Collect(t.under(s.numberKey()...)))
-	if t.add(s); len(h.packed) > 0 {
-		t.change(s, func() { t.keepHandIn(s, h) })
-	}
+	t.addReceipt(s, h, slices.Collect(t.under(s.numberKey()...)))
 	if k.header.Asked > 0 {
 		t.Ask(s.To, s.Ref, k.header.Asked, "")
 	}
@@ -400,7 +404,8 @@ func (c *copying) copyStatement() {
 		return
 	}
 	c.copyLines(old.Lines)
-	for _, page := range old.Older {
+	for i, page := range old.Older {
+		c.done = receiptsShare + (1-receiptsShare)*float64(i)/float64(len(old.Older))
 		var lines []protocol.Line
 		if page.Gap != nil {
 			c.do(func(t *Table) { c.leaveGap(t, page.Gap.Since) })
@@ -419,14 +424,14 @@ func (c *copying) copyLines(lines []protocol.Line) {
 			s := t.saleIn(Page{Stamp: t.Roster.Stamp(0), Lines: lines}, i)
 			s.Number, t.Top = c.below.next, max(t.Top, lines[i].Height)
 			c.below.next, c.below.reached = c.below.next-1, lineOf(&lines[i])
-			if c.date(s); t.countedOfOld(s) {
-				s.Marks |= Counted
-			}
 			if t.rows >= t.Window && t.expired(s.Line.At) && s.To == t.Account && t.glance(s.To, FirstRef(s.Ref)).parts == 0 {
 				t.raiseFloor(s.Line)
-			} else {
-				t.merge(s)
+				return
 			}
+			if c.date(s); len(c.counted) > 0 && t.countedOfOld(s) {
+				s.Marks |= Counted
+			}
+			t.merge(s)
 		})
 	}
 }

@@ -97,7 +97,7 @@ func TillOf(ref string) protocol.DeviceID {
 		if _, printer := SplitTill(ref); printer != 0 {
 			return 0
 		}
-		if id, err := strconv.ParseUint(strings.Split(ref, "-")[1], 10, 32); err == nil {
+		if id, err := strconv.ParseUint(ref[len("till-"):strings.LastIndex(ref, "-")], 10, 32); err == nil {
 			return protocol.DeviceID(id)
 		}
 	}

@@ -4,46 +4,17 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"iter"
 	"slices"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// unlisted yields the payments that only the device's log has. It may leave out any whose encoded entry lacks a text.
-func (t *Table) unlisted(text string) iter.Seq[*Sale] {
-	return t.unlistedIf(text, func(*Sale) bool { return true })
-}
-
-// ownNumbers come after every other Key.Number.
-const ownNumbers = 1 << 62
-
-func ownKey(s *Sale) Key { return Key{min(s.Time, lastDate), ownNumbers + s.Seq} }
-
-func (t *Table) unlistedIf(text string, wanted func(*Sale) bool) iter.Seq[*Sale] {
-	return func(yield func(*Sale) bool) {
-		for s := range t.Log.Payments(t.Recorded, text) {
-			if !wanted(s) {
-				continue
-			}
-			others := slices.Collect(t.under(s.numberKey()...))
-			s.Key = ownKey(s)
-			if slices.ContainsFunc(others, func(o *Sale) bool { return o.Alias == 0 }) { // a copy of the device has used its number
-				s.Alias = len(others)
-			}
-			if !slices.ContainsFunc(others, s.same) && !yield(new(*s)) {
-				return
-			}
-		}
-	}
-}
-
 // refundsOf lists the payments that name a spend as the one that they pay back, and that pass a test. Anybody can name any.
 func (t *Table) refundsOf(id protocol.SpendID, counts func(*Sale) bool) []*Sale {
-	refunds := func(s *Sale) bool { return s.Refund == id && counts(s) && !t.judge(s).Hidden }
-	list := slices.DeleteFunc(slices.Collect(t.under(spendKey(byOriginal, id)...)), func(s *Sale) bool { return !refunds(s) })
 	encoded := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(id.Device)), id.Seq)
-	return slices.AppendSeq(list, t.unlistedIf(string(encoded), refunds))
+	own := t.unlisted(string(encoded), func(e *protocol.Entry) bool { return e.Refund == id })
+	list := slices.AppendSeq(slices.Collect(t.under(spendKey(byOriginal, id)...)), own)
+	return slices.DeleteFunc(list, func(s *Sale) bool { return !counts(s) || t.judge(s).Hidden })
 }
 
 func (t *Table) paidBack(refunds []*Sale) (sum protocol.Amount) {

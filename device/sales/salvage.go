@@ -14,29 +14,36 @@ import (
 // It takes only what cannot be fetched again. The table then counts as having lost rows, since it may have.
 func Salvage(damaged ordered.Store) func(*Table) {
 	found := map[byte]map[string][]byte{}
-	for _, kind := range []byte{theHead, theRows, theHandIns, theRivals, theMemos, theForgotten, byBill, theIssued, theEvents, theOutbox, theStanding} {
+	for _, kind := range []byte{theSpares, theHead, theRows, theHandIns, theRivals, theMemos, theForgotten, byBill, theIssued, theEvents, theOutbox} {
 		found[kind] = readAround(damaged, kind)
 	}
-	if store, ok := damaged.(ordered.Scavenger); ok {
-		numbers := map[uint64]bool{} // a row keeps its number when its date changes
-		for key := range found[theRows] {
-			numbers[keyAt([]byte(key)).Number] = true
-		}
-		store.Scavenge(func(key, value []byte) {
-			rows := found[key[0]]
-			if _, has := rows[string(key)]; rows == nil || has || key[0] == theRows && numbers[keyAt(key).Number] {
+	numbers := map[uint64]bool{} // a row keeps its number when its date changes
+	for key := range found[theRows] {
+		numbers[keyAt([]byte(key)).Number] = true
+	}
+	offer := func(key, value []byte) {
+		rows := found[key[0]]
+		if _, has := rows[string(key)]; rows == nil || has || key[0] == theRows && numbers[keyAt(key).Number] {
+			return
+		} else if key[0] == theRows {
+			s := Sale{Key: keyAt(key)}
+			if codec.Decode(value, s.walk) != nil || !s.Has(Shown) { // any other may since have been joined to a receipt
 				return
-			} else if key[0] == theRows {
-				s := Sale{Key: keyAt(key)}
-				if codec.Decode(value, s.walk) != nil || !s.Has(Shown) { // any other may since have been joined to a receipt
-					return
-				}
-				numbers[s.Number] = true
 			}
-			rows[string(key)] = value
-		})
+			numbers[s.Number] = true
+		}
+		rows[string(key)] = value
+	}
+	offerSpares(found[theSpares], offer) // first, since what is scavenged may be out of date
+	var unread error
+	if store, ok := damaged.(ordered.Scavenger); ok {
+		unread = store.Scavenge(offer)
+		offerSpares(found[theSpares], offer)
 	}
 	return func(t *Table) {
+		if unread != nil { // a later try may save more
+			ordered.Abort(unread)
+		}
 		if head := found[theHead][string(theHead)]; head != nil && !bytes.Contains(head, t.Owner[:]) {
 			return
 		}
@@ -44,6 +51,11 @@ func Salvage(damaged ordered.Store) func(*Table) {
 			if to, ref := splitBillKey([]byte(key)); key == string(billKey(to, ref)) {
 				t.editBill(to, ref, func(b *bill) { decode(value, b.walk) })
 			}
+		}
+		for _, key := range slices.Sorted(maps.Keys(found[theHandIns])) {
+			number, _ := firstNumber([]byte(key))
+			t.store.Put([]byte(key), found[theHandIns][key])
+			t.last = max(t.last, number)
 		}
 		for _, key := range slices.Sorted(maps.Keys(found[theRows])) {
 			s := &Sale{Key: keyAt([]byte(key))}
@@ -59,22 +71,34 @@ func Salvage(damaged ordered.Store) func(*Table) {
 			t.last = max(t.last, s.Number%ownNumbers)
 		}
 		t.doubtOpen()
-		for _, kind := range []byte{theHandIns, theRivals, theMemos, theForgotten, theEvents, theOutbox, theStanding} {
+		for _, kind := range []byte{theRivals, theMemos, theForgotten, theEvents, theOutbox} {
 			for _, key := range slices.Sorted(maps.Keys(found[kind])) {
-				if t.store.Put([]byte(key), found[kind][key]); kind == theHandIns {
-					number, _ := firstNumber([]byte(key))
-					t.last = max(t.last, number)
-				}
+				t.store.Put([]byte(key), found[kind][key])
 			}
 		}
 		var old head
 		if codec.Decode(found[theHead][string(theHead)], old.walk) == nil {
-			t.following = old.following
+			t.gone = old.gone
 		}
 		for _, key := range slices.Sorted(maps.Keys(found[theIssued])) {
 			var b Issued
-			decode(found[theIssued][key], b.walk)
-			t.fileIssued(&b)
+			if decode(found[theIssued][key], b.walk); t.lastSaid(b.Ref) == nil { // a row that was scavenged may be older than its copy
+				t.fileIssued(&b)
+			}
+			t.doubts = true // the old table may not have heard of a loss
+		}
+	}
+}
+
+// offerSpares offers the row and the hand-in of which each is a copy.
+func offerSpares(spares map[string][]byte, offer func(key, value []byte)) {
+	for _, value := range spares {
+		var p spare
+		if codec.Decode(value, p.walk) != nil {
+			continue
+		}
+		if offer(p.in(theRows), codec.Append(nil, p.Sale.walk)); len(p.handIn.packed) > 0 {
+			offer(keyOf(theHandIns, p.Number), codec.Append(nil, p.handIn.walk))
 		}
 	}
 }

@@ -42,13 +42,12 @@ func (t *Table) Questions() []Question {
 	for key := range t.store.Ascend(ordered.Prefix([]byte{byPayer})) {
 		keys = append(keys, keyAt(key))
 	}
+	mustAgree(len(keys) == t.Waiting)
 	slices.SortFunc(keys, func(a, b Key) int { return cmp.Compare(a.Number, b.Number) })
 	list := slices.Grow([]Question(nil), len(keys))
 	s := new(Sale) // a till may have a hundred thousand, so one row's memory does for all
 	for _, key := range keys {
-		if !t.load(s, key) {
-			ordered.Abort(errRowGone)
-		}
+		mustAgree(t.load(s, key))
 		q := Question{Received: t.received(s), key: key, completed: s.Receipt.Completed}
 		if s.Receipt.Found&(LaterCommittee|LaterVersion) != 0 {
 			q.unchecked = t.handIn(key).unchecked

@@ -1,15 +1,17 @@
 package sales
 
 import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
 	"time"
 
-	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// NeedsReview is why a standing order waits for its member. The table has lost rows, and so perhaps
-// the order's cancellation, or the committee has, and so the payee's number may be another member's.
+// NeedsReview is why a standing order waits for its member: the committee has lost records, so the payee's number may be another member's.
 const NeedsReview protocol.Code = "needs_review"
 
 // Intervals has how often a standing order can fall due.
@@ -40,33 +42,55 @@ func (s Schedule) Day(n int) string {
 	return ""
 }
 
-// A Standing order is a Schedule, with how far it has got.
+// A Standing order is a Schedule, with what has been paid of it. Its device keeps it in the record.
 type Standing struct {
 	Schedule
-	Done int           `json:"-"`            // how many of its days are paid
-	Zone int           `json:"-"`            // of its dates, in seconds east of UTC
-	Why  protocol.Code `json:"why,omitzero"` // the next was not paid
+	Zone  int   `json:"-"` // of its dates, in seconds east of UTC
+	Tries []Try `json:"-"` // by day, for each whose payment has come back or still may
 
-	// The table derives these.
-	Name string `json:"name,omitzero"`
-	Next string `json:"next,omitzero"` // the first day that is not paid, if there is one
-	Due  int    `json:"due"`           // how many such days have come, by the device's estimate
+	done    int           // how many of its days have had a payment
+	failure protocol.Code // why the last try made none
+	epoch   uint32        // in which the member last vouched for it
 
-	// As they were when the member last vouched for it.
-	epoch       uint32
-	lostVersion uint64
+	// Derive sets these.
+	Why  protocol.Code `json:"why,omitzero"` // Next was not paid
+	Name string        `json:"name,omitzero"`
+	Next string        `json:"next,omitzero"` // the first day that is not paid, if there is one
+	Due  int           `json:"due"`           // how many such days have come, by the device's estimate
 }
 
-func (s *Standing) walk(c *codec.Codec) {
-	for _, text := range []*string{&s.ID, &s.Ref, &s.Every, &s.First, &s.Last, &s.Next} {
+// A Try is the latest payment for one of an order's days.
+type Try struct {
+	Day     int // as Schedule.Day counts
+	Earlier int // how many payments for that day came back before it
+	Seq     uint64
+	Refusal protocol.Code // why it came back, if it did; the log says that
+
+	reviewed bool // the member has since let the order go on
+}
+
+// Walk leaves out what is derived.
+func (s *Standing) Walk(c *codec.Codec) {
+	for _, text := range []*string{&s.ID, &s.Ref, &s.Every, &s.First, &s.Last} {
 		codec.Blob(c, text)
 	}
-	codec.Blob(c, &s.Why)
+	codec.Blob(c, &s.failure)
 	codec.Number(c, &s.To)
 	codec.Signed(c, &s.Amount)
-	codec.Signed(c, &s.Done, &s.Zone, &s.Due)
+	codec.Signed(c, &s.done, &s.Zone)
 	codec.Number(c, &s.epoch)
-	codec.Number(c, &s.lostVersion)
+	codec.List(c, &s.Tries, math.MaxInt32, func(try *Try, c *codec.Codec) {
+		codec.Signed(c, &try.Day, &try.Earlier)
+		codec.Number(c, &try.Seq)
+		c.Flag(&try.reviewed)
+	})
+}
+
+func (s *Standing) walkTold(c *codec.Codec) {
+	s.Walk(c)
+	codec.Blob(c, &s.Why)
+	codec.Blob(c, &s.Next)
+	codec.Signed(c, &s.Due)
 }
 
 // DateAt returns the order's date at a time.
@@ -77,66 +101,79 @@ func (s *Standing) DateAt(at protocol.Time) string {
 // mostDue is where counting stops, since a device's clock may be centuries ahead.
 const mostDue = 10_000
 
-// DueBy counts the days that have come by a time, and are not paid.
-func (s *Standing) DueBy(at protocol.Time) (due int) {
-	for today := s.DateAt(at); due < mostDue; due++ {
-		if day := s.Day(s.Done + due); day == "" || day > today {
+// DueBy lists the payments to make for the days that have come by a time, oldest first. They have no Seq yet.
+func (s *Standing) DueBy(at protocol.Time) (due []Try) {
+	for _, try := range s.Tries {
+		if try.Refusal != protocol.OK {
+			due = append(due, Try{Day: try.Day, Earlier: try.Earlier + 1})
+		}
+	}
+	for n, today := s.done, s.DateAt(at); len(due) < mostDue; n++ {
+		if day := s.Day(n); day == "" || day > today {
 			break
 		}
+		due = append(due, Try{Day: n})
 	}
 	return due
 }
 
-func standingKey(id string) []byte { return append([]byte{theStanding}, id...) }
-
-// Standing lists the device's standing orders, by their IDs.
-func (t *Table) Standing() []Standing {
-	list := []Standing{}
-	for key := range t.store.Ascend(ordered.Prefix([]byte{theStanding})) {
-		s, _ := t.StandingOrder(string(key[1:]))
-		list = append(list, s)
+// Derive sets what follows from an order's facts.
+func (t *Table) Derive(s *Standing) {
+	if s.ID == "" {
+		return
 	}
-	return list
-}
-
-// StandingOrder finds one of them.
-func (t *Table) StandingOrder(id string) (s Standing, found bool) {
-	if found = len(id) < ordered.MaxKey && t.read(standingKey(id), s.walk); found {
-		s.Name, s.Next, s.Due = t.NameOf(s.To), s.Day(s.Done), s.DueBy(t.Now)
+	due := s.DueBy(t.Now)
+	if s.Why, s.Name, s.Next, s.Due = s.failure, t.NameOf(s.To), s.Day(s.done), len(due); len(due) > 0 {
+		s.Next = s.Day(due[0].Day)
 	}
-	return s, found
-}
-
-// Vouch keeps an order that its member has just given or reviewed.
-func (t *Table) Vouch(s Standing) {
-	s.epoch, s.lostVersion, s.Why = t.Epoch, t.lostVersion, protocol.OK
-	t.keepStanding(s)
-}
-
-// Vouched reports whether an order can be paid with no review.
-func (t *Table) Vouched(s Standing) bool {
-	return s.lostVersion == t.lostVersion && t.Unchanged(s.To, s.epoch)
-}
-
-// Tried records that an order's next day is paid, or why it is not.
-func (t *Table) Tried(s Standing, why protocol.Code) {
-	if why == protocol.OK {
-		s.Done, s.Why = s.Done+1, why
-		t.keepStanding(s)
-	} else if s.Why != why {
-		s.Why = why
-		t.keepStanding(s)
-		t.emit(Event{Type: "standing.unpaid", Standing: &s})
+	if s.bounced() {
+		s.Why = Bounced
 	}
 }
 
-func (t *Table) keepStanding(s Standing) {
-	t.Version++
-	t.write(standingKey(s.ID), s.walk)
+func (s *Standing) bounced() bool {
+	return slices.ContainsFunc(s.Tries, func(try Try) bool { return try.Refusal == Bounced && !try.reviewed })
 }
 
-// DropStanding ends an order.
-func (t *Table) DropStanding(s Standing) {
-	t.Version++
-	t.store.Delete(standingKey(s.ID))
+// Vouch notes that the member has just given or reviewed an order.
+func (t *Table) Vouch(s *Standing) {
+	s.epoch, s.failure = t.Epoch, protocol.OK
+	for i, try := range s.Tries {
+		s.Tries[i].reviewed = try.Refusal != protocol.OK
+	}
+}
+
+// Vouched reports whether an order can be paid with no review. One that has bounced cannot, since its number may go to any newcomer.
+func (t *Table) Vouched(s *Standing) bool { return !s.bounced() && t.Unchanged(s.To, s.epoch) }
+
+// Paid records a payment that DueBy asked for. Its Seq is 0 if an earlier order made it.
+func (s *Standing) Paid(try Try) {
+	s.done, s.failure = max(s.done, try.Day+1), protocol.OK
+	if i := slices.IndexFunc(s.Tries, func(old Try) bool { return old.Day == try.Day }); i >= 0 {
+		s.Tries[i] = try
+	} else {
+		s.Tries = append(s.Tries, try)
+	}
+}
+
+// Failed records why the next payment could not be made.
+func (s *Standing) Failed(why protocol.Code) { s.failure = why }
+
+// TellUnpaid is given all the device's orders. It makes an event for each that could not be paid, unless that is no news.
+func (t *Table) TellUnpaid(orders []Standing) {
+	if t.EventsSince == 0 {
+		return
+	}
+	told, facts := string(t.store.Get([]byte{theOverdue})), ""
+	for _, s := range orders {
+		if due := s.DueBy(t.Now); s.Why != protocol.OK && len(due) > 0 {
+			fact := fmt.Sprintf("\n%q %s %s %s %d %s\n", s.ID, s.To, s.Amount, s.Next, due[0].Earlier, s.Why)
+			if facts += fact; !strings.Contains(told, fact) {
+				t.emit(Event{Type: "standing.unpaid", Standing: &s}, fact)
+			}
+		}
+	}
+	if facts != told {
+		t.store.Put([]byte{theOverdue}, []byte(facts))
+	}
 }

@@ -51,9 +51,15 @@ func (s *Statement) walk(c *codec.Codec) {
 // Lacks reports whether there are older lines still to be fetched.
 func (s Statement) Lacks() bool { return len(s.Gaps) > 0 }
 
+// HasSince reports whether the table has every line from a time on, up to Top.
+func (s Statement) HasSince(at protocol.Time) bool {
+	return (s.Floor.At == 0 || s.Floor.At < at) && (!s.Lacks() || s.Gaps[0].reached.At < at)
+}
+
 // Heard is the account as of the last sync.
 type Heard struct {
 	Account *protocol.AccountView `json:"account,omitzero"` // nil until it has been read
+	Epoch   uint32                `json:"epoch,omitzero"`   // in which it was
 	Stopped protocol.Code         `json:"stopped,omitzero"` // why it got no refill, if the member must do something about that
 
 	// Balance is the newest that is known. It counts the device's own log up to the entry Tip.
@@ -78,7 +84,10 @@ func (t *Table) Hear(view *protocol.AccountView, change func(*Heard)) {
 		if view.SalesOnly && old != nil && !old.SalesOnly {
 			t.unlist()
 		}
-		h.Account, h.Balance, h.Tip = view, view.Balance, t.tipIn(view)
+		if old != nil && old.Origin == view.Origin && !t.Roster.OnPath(protocol.Stamp{Epoch: h.Epoch}) {
+			t.news.undone = undoneSince(old, view)
+		}
+		h.Account, h.Epoch, h.Balance, h.Tip = view, t.Epoch, view.Balance, t.tipIn(view)
 	}
 	value, _ := json.Marshal(h) // it has nothing that JSON cannot hold
 	t.store.Put([]byte{theAccount}, value)
@@ -104,9 +113,10 @@ func (t *Table) tipIn(view *protocol.AccountView) uint64 {
 
 // Balance takes what this device has paid since off the account's last known balance.
 func (t *Table) Balance(h Heard) protocol.Amount {
-	for s := range t.Log.Payments(h.Tip, "") {
-		if s.Seq > h.Tip && s.To != t.Account && t.judge(s).Progress != Refused {
-			h.Balance -= s.Amount
+	refused := t.Log.Refused()
+	for seq, e := range t.Log.Entries(h.Tip, "") {
+		if _, cameBack := slices.BinarySearch(refused, seq); seq > h.Tip && e.To != t.Account && !cameBack {
+			h.Balance -= e.Amount
 		}
 	}
 	return h.Balance
@@ -190,6 +200,18 @@ func (t *Table) fill(g *Gap, p Page) []PaidBill {
 		g.next, g.reached = g.next-uint64(n), lineOf(&p.Lines[n-1])
 	}
 	return t.list(p, first)
+}
+
+// KeepParts keeps only those lines of a page that pay one bill. A spend can safely be listed again.
+func (t *Table) KeepParts(p Page, to protocol.AccountID, ref string) {
+	p.Lines = slices.DeleteFunc(slices.Clone(p.Lines), func(l protocol.Line) bool {
+		s := saleOf(&l, p.Stamp.Epoch)
+		return !s.billed() || s.To != to || FirstRef(s.Ref) != FirstRef(ref)
+	})
+	if len(p.Lines) > 0 && t.Roster.OnPath(p.Stamp) {
+		t.last += uint64(len(p.Lines))
+		t.list(p, t.last)
+	}
 }
 
 // list records that the statement has some lines. New rows are numbered downwards from first.

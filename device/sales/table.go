@@ -30,9 +30,13 @@ type Context struct {
 
 // A Log has the device's own latest payments. It keeps each until the table has it, so paying never writes to the table.
 type Log interface {
-	// Payments yields them, oldest first, but for those up to a number that are confirmed. It may also leave out
-	// any whose encoded entry lacks a text. Each lasts only until the next.
-	Payments(after uint64, text string) iter.Seq[*Sale]
+	// Entries yields them with their numbers, oldest first, but for those up to a number that are confirmed. It may
+	// also leave out any whose encoding lacks a text. Each lasts only until the next.
+	Entries(after uint64, text string) iter.Seq2[uint64, *protocol.Entry]
+	// Payment returns one of them as a row, or nil.
+	Payment(seq uint64) *Sale
+	// Refused lists the numbers of those that will not reach their payees, in order.
+	Refused() []uint64
 	// Dropped is the number of the last that it no longer has.
 	Dropped() uint64
 }
@@ -52,6 +56,17 @@ type Table struct {
 type Reach struct {
 	Version uint64 // counts the transactions that wrote what cannot be fetched again
 	Billed  int64  // the latest BilledSince of the device's requests that have had a payment
+
+	EventsSince protocol.Time // each payment from then on has events; 0 if the table keeps none
+	Posts       bool          // they go in the outbox too
+}
+
+// Walk is for the device's note of it.
+func (r *Reach) Walk(c *codec.Codec) {
+	codec.Signed(c, &r.Version)
+	codec.Signed(c, &r.Billed)
+	codec.Signed(c, &r.EventsSince)
+	c.Flag(&r.Posts)
 }
 
 // A head is the one row that every transaction reads.
@@ -89,11 +104,12 @@ func (h *head) walk(c *codec.Codec) {
 	c.Fixed(h.owner[:])
 	codec.Number(c, &h.Epoch)
 	c.Flags(&h.dropped, &h.atHome, &h.HasTaken, &h.HasSold)
-	codec.Signed(c, &h.Version, &h.lostVersion, &h.last)
+	h.Reach.Walk(c)
+	codec.Signed(c, &h.lostVersion, &h.last)
 	codec.Signed(c, &h.rows, &h.Waiting)
 	codec.Signed(c, &h.Arriving)
 	codec.Signed(c, &h.lostAt)
-	codec.Signed(c, &h.Billed, &h.lostBilled)
+	codec.Signed(c, &h.lostBilled)
 	h.Statement.walk(c)
 	h.following.walk(c)
 }
@@ -101,12 +117,19 @@ func (h *head) walk(c *codec.Codec) {
 // Open begins work on the table in a store. The caller must Close it before the transaction ends.
 func Open(store ordered.Writer, c Context) *Table {
 	t := &Table{Context: c, store: store, head: head{owner: c.Owner, Statement: Statement{Epoch: c.Roster.Epoch()}, dropped: c.Dropped, atHome: c.AtHome}}
-	t.read([]byte{theHead}, t.head.walk)
+	if !t.read([]byte{theHead}, t.head.walk) {
+		for range t.all() { // a new head would give out their numbers again
+			ordered.Abort(errRowGone)
+		}
+	}
 	t.opened = codec.Append(nil, t.head.walk)
 	if t.owner != c.Owner || t.Epoch > c.Roster.Epoch() {
 		ordered.Abort(fmt.Errorf("%w (they do not belong with its log)", ordered.ErrCorrupt))
 	}
 	if lost := !c.Roster.OnPath(protocol.Stamp{Epoch: t.Epoch}); lost || t.dropped != c.Dropped || t.atHome != c.AtHome {
+		if lost {
+			t.doubtTold()
+		}
 		t.refile(Standpoint{c.Roster.Until(t.Epoch), t.dropped, t.atHome})
 		if lost {
 			t.Statement = Statement{Behind: 1}
@@ -125,10 +148,12 @@ func (t *Table) Close() {
 }
 
 // Lose notes that the table has not got as far as its device has seen. It may lack receipts that were taken.
-func (t *Table) Lose(seen Reach) {
-	t.Reach = Reach{seen.Version + 1, max(t.Billed, seen.Billed)}
+// It gets its named bills back from their Copies.
+func (t *Table) Lose(seen Reach, bills [][]byte) {
+	t.Reach, t.news.loss = Reach{seen.Version + 1, max(t.Billed, seen.Billed), seen.EventsSince, seen.Posts}, Unreadable
 	t.lostAt, t.lostVersion, t.lostBilled = notYet, t.Version, t.Billed
 	t.doubtOpen()
+	t.restore(bills)
 }
 
 // doubtOpen is for rows that may be out of date. A sync may have reported their receipts as paid already.
@@ -203,8 +228,12 @@ func rows(stored iter.Seq2[[]byte, []byte]) iter.Seq[*Sale] {
 
 // under yields the rows that an index has under a prefix.
 func (t *Table) under(prefix ...byte) iter.Seq[*Sale] {
+	return t.rowsIn(t.store.Ascend(ordered.Prefix(prefix)))
+}
+
+func (t *Table) rowsIn(index iter.Seq2[[]byte, []byte]) iter.Seq[*Sale] {
 	return func(yield func(*Sale) bool) {
-		for key := range t.store.Ascend(ordered.Prefix(prefix)) {
+		for key := range index {
 			if !yield(t.indexed(key)) {
 				return
 			}
@@ -212,13 +241,9 @@ func (t *Table) under(prefix ...byte) iter.Seq[*Sale] {
 	}
 }
 
-var errRowGone = fmt.Errorf("%w (an index names a row that is gone)", ordered.ErrCorrupt)
-
 func (t *Table) indexed(key []byte) *Sale {
 	s := t.get(keyAt(key))
-	if s == nil {
-		ordered.Abort(errRowGone)
-	}
+	mustAgree(s != nil)
 	return s
 }
 

@@ -85,7 +85,9 @@ func (t *Table) Take(c Checked, at *Counter) (Taken, error) {
 	others := slices.Collect(t.under(spendKey(byNumber, p.ID())...))
 	s, h, old := t.examine(c, others)
 	seen := t.shown(s.SpendID, s.Receipt.Signer)
-	if seen != nil && hasStretches(h.packed) {
+	if seen != nil && seen.Receipt.Found&LaterVersion != 0 && s.Receipt.Found&(unproven|Short) == 0 && !c.Barred {
+		t.recheck(seen, s, h)
+	} else if seen != nil && hasStretches(h.packed) {
 		t.complete(seen, s, h, c.Barred)
 	}
 	needsPayer := s.Receipt.Found&Short != 0 && (seen == nil || seen.Receipt.Stretched == 0)
@@ -195,6 +197,21 @@ func (t *Table) exposed(s *Sale) bool {
 	return sameTip > largestAtTip || all > protocol.MaxDevices*largest
 }
 
+// recheck puts a receipt in the place of the same one, which an older build kept without being able to check it.
+func (t *Table) recheck(seen, checked *Sale, h handIn) {
+	if !t.judge(seen).Open || !seen.same(checked) {
+		return
+	}
+	t.Version++
+	t.change(seen, func() {
+		r := checked.Receipt
+		r.Found, r.Completed = r.Found|seen.Receipt.Found&repeat, seen.Receipt.Completed+1
+		seen.Receipt, seen.Answer.Waits, seen.Marks = r, checked.Answer.Waits, seen.Marks&^Bare
+		t.keepHandIn(seen, h)
+	})
+	t.keepName(checked.From, checked.Name, false)
+}
+
 // complete gives a receipt that was kept without its stretches those of the same receipt, shown again whole, or the next of them.
 func (t *Table) complete(seen, whole *Sale, h handIn, barred bool) {
 	v := t.judge(seen)
@@ -247,9 +264,7 @@ func (t *Table) keep(s *Sale, h handIn, others []*Sale, untold bool) {
 	if s.Date = t.dateBy(s, t.Now); s.Receipt.Found&(OldPayment|OtherTill) == 0 {
 		t.date(s)
 	}
-	t.join(s, others)
-	t.add(s)
-	t.change(s, func() { t.keepHandIn(s, h) })
+	t.addReceipt(s, h, others)
 	t.keepName(s.From, s.Name, false)
 }
 

@@ -78,7 +78,7 @@ func (t *Table) Takings(from, to protocol.Time) (sum Takings) {
 			sum.add(t.takingsOf(s, t.judge(s)), +1)
 		}
 	}
-	for s := range t.unlisted("") {
+	for s := range t.unlisted("", func(e *protocol.Entry) bool { return e.Refund != protocol.SpendID{} }) {
 		if within(s) {
 			sum.add(t.takingsOf(s, t.judge(s)), +1)
 		}

@@ -42,9 +42,11 @@ func (t *Table) Tidy() {
 		}
 		work--
 	}
-	for n := len(t.Gaps); n > 0 && t.rows >= t.Window && t.expired(t.Gaps[n-1].reached.At); n-- {
-		for _, s := range slices.Collect(t.unlistedIf("", func(s *Sale) bool { return s.Answer.Fate == Paid })) { // the gap may have them
-			t.add(s)
+	for n := len(t.Gaps); n > 0 && t.rows >= t.Window && t.expired(t.Gaps[n-1].reached.At) && !t.follows(t.Gaps[n-1].reached.At); n-- {
+		for _, s := range slices.Collect(t.unlisted("", func(*protocol.Entry) bool { return true })) {
+			if s.Answer.Fate == Paid { // the gap may have it
+				t.add(s)
+			}
 		}
 		if t.raiseFloor(t.Gaps[n-1].reached); t.Recorded < t.Log.Dropped() {
 			t.Blind = t.Floor.At

@@ -3,7 +3,7 @@
 // An order is a bill, so the shop has no database. When a bill is confirmed, it writes a packing slip.
 
 import { createHmac, randomUUID, timingSafeEqual } from "node:crypto";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { closeSync, fsyncSync, mkdirSync, openSync, readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 
 /** @typedef {{id: string, state: string, due: number, note: string, link: string}} Bill */
@@ -35,7 +35,7 @@ const progress = {
  */
 async function tallyline(path, body) {
   const response = await fetch(TALLYLINE + path, { method: body ? "POST" : "GET", headers: { authorization: `Bearer ${token}` }, body: JSON.stringify(body) });
-  if (!response.ok) throw Object.assign(new Error((await response.json()).message), { status: response.status });
+  if (!response.ok) throw Object.assign(new Error(JSON.parse(await response.text()).message), { status: response.status });
   return response;
 }
 
@@ -92,7 +92,12 @@ function isGenuine({ headers }, body) {
  * @param {{type: string, data: Bill}} event
  */
 function takeEvent({ type, data }) {
-  if (type === "bill.confirmed" && orderId.test(data.id)) writeFileSync(`slips/${data.id}.txt`, `Pack ${data.note}.\n`, { flush: true });
+  if (type === "bill.confirmed" && orderId.test(data.id)) {
+    const slip = openSync(`slips/${data.id}.txt`, "w");
+    writeFileSync(slip, `Pack ${data.note}.\n`);
+    fsyncSync(slip); // the event is not sent again once it is taken
+    closeSync(slip);
+  }
   return { status: 204 };
 }
 
@@ -117,7 +122,7 @@ async function route(request) {
     case "POST /orders":
       return order(form.get("item") ?? "");
     case "GET /orders/ID":
-      return orderPage(await (await tallyline(`/v1/bills/${id}`)).json());
+      return orderPage(/** @type {Bill} */ (await (await tallyline(`/v1/bills/${id}`)).json()));
     case "POST /orders/ID":
       await tallyline("/v1/receipts", { receipt: form.get("receipt"), bill: id });
       return goToOrder(id);

@@ -24,6 +24,8 @@ type Service interface {
 	Wait(ctx context.Context, wait client.Wait, caller Waiter) (client.Advice, error)
 	// Crowded reports whether refills are waiting at the node, so that reads should.
 	Crowded() bool
+	// LadenNotices returns the encoded notices of f+1 nodes while this one is laden, or nil.
+	LadenNotices() []byte
 	// Certificate returns the highest certificate, or nil before the first.
 	Certificate() ([]byte, error)
 	// Handovers returns the handovers that lead on from an epoch.
@@ -68,7 +70,7 @@ func OnceReplied(ctx context.Context, release func()) {
 	}
 }
 
-func answer(ctx context.Context, service Service, request wire.Request, caller Waiter) []byte {
+func answer(ctx context.Context, service Service, request wire.Request, caller *waiter) []byte {
 	var r wire.Reply
 	var err error
 	switch request.Method {

@@ -58,6 +58,8 @@ type Health struct {
 	Snapshot *Snapshot `json:"snapshot,omitempty"`
 	// Lacking counts the blocks that it has skipped with a snapshot, and has yet to fetch.
 	Lacking uint64 `json:"lacking_blocks,omitzero"`
+	// Damaged says that it has found blocks of its archive damaged or deleted, and has yet to mend them.
+	Damaged bool `json:"damaged,omitzero"`
 	// Syncs counts those applied since this node started, through any node.
 	Syncs uint64 `json:"syncs"`
 	// Spends counts all that the ledger has confirmed.
@@ -82,7 +84,7 @@ type Snapshot struct {
 }
 
 // IsWhole reports whether the node's archive has every block from the first to the last that it signed for, and is not about to skip any.
-func (h Health) IsWhole() bool { return h.Intact && h.Snapshot == nil }
+func (h Health) IsWhole() bool { return h.Intact && !h.Damaged && h.Snapshot == nil }
 
 // A WebCertificate describes the one that a node shows to browsers.
 type WebCertificate struct {

@@ -22,7 +22,7 @@ type Waiter interface {
 }
 
 // wait answers a Wait request.
-func wait(ctx context.Context, service Service, body []byte, caller Waiter) ([]byte, error) {
+func wait(ctx context.Context, service Service, body []byte, caller *waiter) ([]byte, error) {
 	request, err := wire.DecodeWait(body)
 	if err != nil {
 		return nil, err
@@ -30,6 +30,9 @@ func wait(ctx context.Context, service Service, body []byte, caller Waiter) ([]b
 	advice, err := service.Wait(ctx, request, caller)
 	if err != nil {
 		return nil, err
+	}
+	if !caller.seated && advice.Word == client.NoSeat { // It will be away for a while, and descriptors may be short.
+		caller.last = true
 	}
 	return wire.EncodeAdvice(advice), nil
 }
@@ -46,8 +49,6 @@ type waiter struct {
 func (w *waiter) Sit() bool {
 	if w.seated = w.conn.stream.Place.Sit(); w.seated {
 		w.settled.Add(1)
-	} else { // It will be away for a while, and descriptors may be short.
-		w.last = true
 	}
 	return w.seated
 }

@@ -155,3 +155,15 @@ func TestABundleCrossesALinkOnceHoweverLongItWaits(t *testing.T) {
 		t.Errorf("a peer that was there all along was sent %d copies", count.(*atomic.Int32).Load())
 	}
 }
+
+func TestALargeBundleIsInspectedBeforeAnyBlockHasIt(t *testing.T) {
+	c := committee.New(t, 4)
+	sender, command := c.Nodes[0], bytes.Repeat([]byte{7}, 100<<10)
+	var shown atomic.Bool
+	c.Nodes[1].Config.Inspect = func(from peer.ID, got []byte) { shown.Store(from == sender.ID() && bytes.Equal(got, command)) }
+	committee.Start(c.Nodes...)
+	committee.Sequence(c.Nodes...)
+	committee.Stop(c.Nodes[2:]...)
+	require.NoError(t, sender.Engine.Submit(command))
+	c.Await("node 1 inspects it", shown.Load)
+}

@@ -8,7 +8,10 @@
 //	blocklog  keeps the recent blocks and their bundles on disk
 //
 // The Engine itself finds a starting node's place in the chain (join.go), asks peers for the blocks that it has missed
-// (report.go), and hands decided blocks to the node (deliver.go). docs/consensus.md describes the whole.
+// (report.go), and hands decided blocks to the node (deliver.go).
+//
+// A block takes two fsyncs of the block log, one before each vote, and the next block waits for only those.
+// The archive takes two more before the outcome is signed, and Secure a fifth if no prevote has synced the decision by then.
 package consensus
 
 import (
@@ -68,6 +71,8 @@ type Config struct {
 	Equivocated func(peer.ID)
 	// Misled, if set, is told who sent each block or vote that no honest node would have passed on.
 	Misled func(peer.ID)
+	// Inspect, if set, is shown a few commands of each peer's large bundles before they are sequenced.
+	Inspect func(sender peer.ID, command []byte)
 	// Caught, if set, says whether a peer has lately been proved to lie. Its proposals are not waited for,
 	// and few of its bundles are proposed.
 	Caught func(peer.ID) bool

@@ -32,8 +32,7 @@ func TestABlockCostsTheEngineTwoFsyncs(t *testing.T) {
 	first := committee.Sequence(n).Height
 	slow.SetDelay(time.Nanosecond)
 	committee.SequenceMany(blocks, n)
-	// The signer's own file is synced now and then, which delays nothing.
-	require.InDelta(t, 2.125, float64(slow.Delayed())/float64(n.Height()-first), 0.1)
+	require.InDelta(t, 2, float64(slow.Delayed())/float64(n.Height()-first), 0.1)
 }
 
 func TestLong_OnlySlowDisksThatAQuorumNeedsLengthenTheTimeouts(t *testing.T) {

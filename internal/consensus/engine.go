@@ -151,7 +151,7 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 	e.setBlocks(r.blocks)
 	defer e.setBlocks(nil)
 	r.mempool = mempool.New(mempool.Config{
-		Mesh: r.Mesh, Nodes: r.Chain.Nodes, Self: r.Mesh.Self(), Log: r.blocks, Outbox: e.outbox, Tempo: r.Tempo, Caught: r.Caught,
+		Mesh: r.Mesh, Nodes: r.Chain.Nodes, Self: r.Mesh.Self(), Log: r.blocks, Outbox: e.outbox, Tempo: r.Tempo, Caught: r.Caught, Inspect: r.Inspect,
 		DiskFailed: func(err error) { fail(comet.DiskFailed(err)) },
 	})
 	r.clueless.Store(r.hasForgotten(remembered))

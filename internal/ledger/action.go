@@ -82,6 +82,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.ReopenAccount:    {theLedger, (*Ledger).reopenAccount},
 	protocol.RegainDevice:     {aMember, (*Ledger).regainDevice},
 	protocol.MoveIn:           {theLedger, (*Ledger).moveIn},
+	protocol.UndoMove:         {theLedger, (*Ledger).undoMove},
 	protocol.RenameAccount:    {aMember, always((*Ledger).rename)},
 
 	protocol.AppointBookkeeper: {aMember, always((*Ledger).appointBookkeeper)},
@@ -279,6 +280,15 @@ func (l *Ledger) changeCommittee(a allowedAction) protocol.Result {
 	l.block.Committee, l.block.lossAccepted = a.Committee, len(a.Archives) > 0
 	if l.block.lossAccepted && a.Plan != nil && l.Rules() >= 2 {
 		l.skipLostNumbers()
+		l.endLentKeys()
 	}
 	return protocol.Result{}
+}
+
+// endLentKeys ends every key that somebody else can give again, since the lost blocks may have withdrawn any of them.
+// A member's own devices and recovery key stay, or nobody could pay or show whose an account is.
+func (l *Ledger) endLentKeys() {
+	l.setClerk(protocol.Clerk{})
+	l.voidInvitations(false)
+	l.dismissBookkeepers()
 }

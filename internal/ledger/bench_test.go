@@ -97,9 +97,9 @@ func BenchmarkColdUpdate(b *testing.B) {
 	for b.Loop() {
 		for i := range q.Spends {
 			q.Spends[i].Device = 1 + rand.N[p.DeviceID](3*accounts)
-			view.Statement.Entries[i%200] = p.Line{From: 1 + rand.N[p.AccountID](accounts), Height: w.Height() + 1}
+			view.Statement.Entries[i%200] = p.Line{Kind: p.MovedBySpend, From: 1 + rand.N[p.AccountID](accounts), Height: w.Height() + 1}
 		}
-		if w.Update(q, view) != nil || w.NameParties(q, view) != nil || len(view.Update().Encode()) == 0 {
+		if view.Spends = nil; w.Update(q, view) != nil || w.NameParties(q, view) != nil || len(view.Update().Encode()) == 0 {
 			b.Fatal("no update")
 		}
 	}

@@ -1,6 +1,10 @@
 package ledger
 
-import "ferrowmere.coop/tallyline/protocol"
+import (
+	"encoding/binary"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
 
 // An account may have one key that reads it, and is no device. Few do, so the row has only a flag, and
 // the key's hash is in the mark that appointing it makes anyway.
@@ -11,6 +15,16 @@ func (l *Ledger) appointBookkeeper(a allowedAction) {
 }
 
 func (l *Ledger) dismissBookkeeper(a allowedAction) { l.editAccount(a.Account).hasBookkeeper = false }
+
+// dismissBookkeepers finds them by their marks, so that a packed ledger need not unpack every account.
+func (l *Ledger) dismissBookkeepers() {
+	for _, m := range l.marks.stored {
+		id := protocol.AccountID(binary.BigEndian.Uint32(m.cell[1:]))
+		if m.cell == bookkeeperSetting.of(uint32(id)) && l.hasAccount(id) {
+			l.editAccount(id).hasBookkeeper = false
+		}
+	}
+}
 
 // isBookkeepers reports whether a query is one that an account's bookkeeper may ask, and has that key.
 func (l *Ledger) isBookkeepers(q *protocol.Query) bool {

@@ -48,3 +48,38 @@ func TestABookkeeperReadsOneAccountAndDoesNothingElseUntilWithdrawn(t *testing.T
 		equal(t, reads(p.QueryStatement, shop.id), false)
 	}
 }
+
+// The ledger that goes on cannot tell which of these keys the lost blocks had withdrawn, or used up.
+func TestAnAcceptedLossRevivesNoBookkeeperClerkOrInvitation(t *testing.T) {
+	for _, loss := range []bool{false, true} {
+		w, bookkeeper, clerk := newWorld(t), fixture.Public("bookkeeper"), fixture.Public("clerk")
+		shop := w.open(100, 1)
+		ada, letter := w.invited()
+		appoint := func() {
+			equal(t, w.order(p.Action{Kind: p.AppointBookkeeper, Account: shop.id, Key: bookkeeper}, shop.recovery).Code, p.OK)
+			equal(t, w.order(p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Name: "Cy", Key: clerk, Accounts: 1}}).Code, p.OK)
+		}
+		wantReaders := func(want bool) {
+			t.Helper()
+			equal(t, codeOf(w.MayRead(&p.Query{Kind: p.QueryStatement, Account: shop.id, Key: bookkeeper, Time: w.now})) == p.OK, want)
+			equal(t, codeOf(w.MayRead(&p.Query{Kind: p.QueryInbox, Key: clerk, Time: w.now})) == p.OK, want)
+			equal(t, w.view(shop.id).Bookkeeper, want)
+		}
+		appoint()
+		recovery := lossOf(nextCommittee())
+		if !loss {
+			recovery.Archives = nil
+		}
+		equal(t, w.order(recovery).Code, p.OK)
+		wantReaders(!loss)
+		w.wait(1000)
+		w.restart()
+		wantReaders(!loss)
+		equal(t, w.accept(ada, "finder", letter) == p.OK, !loss)
+
+		appoint()
+		wantReaders(true)
+		equal(t, w.order(p.Action{Kind: p.Invite, Account: ada, Key: fixture.Public("second letter")}).Code, p.OK)
+		equal(t, w.accept(ada, "ada", fixture.Key("second letter")), p.OK)
+	}
+}

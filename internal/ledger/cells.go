@@ -42,6 +42,7 @@ const (
 	resumedSetting
 	nameSetting
 	bookkeeperSetting
+	moveSetting
 )
 
 // slowStart is how far a new chain's time may creep before it leaps to the clocks'. It creeps until its nodes have
@@ -159,6 +160,8 @@ func settingsOf(a *protocol.Action, by Signer) (cells []cell) {
 		return []cell{duesSetting.of()}
 	case protocol.AppointClerk, protocol.DismissClerk:
 		return []cell{clerkSetting.of()}
+	case protocol.UndoMove:
+		return []cell{moveSetting.of()}
 	case protocol.KeepCommittee:
 		return []cell{committeeSetting.of()}
 	case protocol.Withdraw: // or an earlier try at proposing could put the steward's signature back in the inbox
@@ -287,8 +290,8 @@ func (l *Ledger) carryOut(o *protocol.Order, by Signer) (result protocol.Result)
 	before := l.markOf(cell(name))
 	used := once && before.terms != protocol.ShortHash{}
 	switch {
-	case l.wasDone(a) && (a.Kind != protocol.SetLevy || by != Signer{}):
-		return l.repeated(a)
+	case once && l.isDone(a.Kind, name, terms, a.Levy) && (a.Kind != protocol.SetLevy || by != Signer{}):
+		return l.repeatedUnder(name)
 	case used && before.terms != terms:
 		return protocol.Result{Code: protocol.NameUsed}
 	case !used && l.mayBeLastMonths(a):

@@ -15,9 +15,9 @@ const CheckpointVersion = 2
 // ErrGarbled is what Restore wraps if it can read the bytes, but they are not a checkpoint in this build's format.
 var ErrGarbled = errors.New("it is garbled")
 
-// WriteTo writes the snapshot as a checkpoint. Every node writes the same bytes
+// WriteTo writes a ledger or a snapshot as a checkpoint. Every node writes the same bytes
 // for the same height, so an audit can compare it with a replay.
-func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
+func (s *state) WriteTo(w io.Writer) (int64, error) {
 	st := &stream{Codec: codec.Writer(nil), w: w}
 	s.walk(st)
 	st.flush()
@@ -26,7 +26,10 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 
 // Restore reads a checkpoint, and checks the invariant.
 func Restore(charter *protocol.Charter, r io.Reader) (*Ledger, error) {
-	s := state{id: charter.ID()}
+	return state{id: charter.ID()}.restore(r)
+}
+
+func (s state) restore(r io.Reader) (*Ledger, error) {
 	st := &stream{Codec: codec.Reader(nil), r: r, room: make([]byte, streamBuffer)}
 	st.next()
 	s.walk(st)
@@ -72,11 +75,11 @@ func (s *state) walk(st *stream) {
 	}
 	walkList(st, &s.epochIDs, func(id *protocol.ShortHash, c *codec.Codec) { c.Fixed(id[:]) })
 	c.Require(int(s.vacantAccounts)+int(s.vacantDevices) <= (len(s.bylaws)-1)*(foundingAccounts+foundingDevices), "more numbers are vacant than its epochs had")
-	walkSparse(st, &s.accounts, s.vacantAccounts, s.hasAccountRow, (*account).walk)
-	walkSparse(st, &s.balances, s.vacantAccounts, s.hasAccountRow, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
-	walkSparse(st, &s.accountNames, s.vacantAccounts, s.hasAccountRow, walkText)
-	walkSparse(st, &s.devices, s.vacantDevices, s.hasDeviceRow, (*device).walk)
-	walkSparse(st, &s.deviceNames, s.vacantDevices, func(row protocol.DeviceID) bool { return *s.deviceNames.at(row) != "" }, walkText)
+	walkSparse(st, &s.accounts, s.vacantAccounts, s.hasAccountRow, s.pastBlankAccounts, (*account).walk)
+	walkSparse(st, &s.balances, s.vacantAccounts, s.hasAccountRow, s.pastBlankAccounts, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
+	walkSparse(st, &s.accountNames, s.vacantAccounts, s.hasAccountRow, s.pastBlankAccounts, walkText)
+	walkSparse(st, &s.devices, s.vacantDevices, s.hasDeviceRow, s.devices.pastBlank, (*device).walk)
+	walkSparse(st, &s.deviceNames, s.vacantDevices, func(row protocol.DeviceID) bool { return *s.deviceNames.at(row) != "" }, s.deviceNames.pastBlank, walkText)
 	walkList(st, &s.undated, func(id *protocol.DeviceID, c *codec.Codec) { codec.Signed(c, id) })
 	walkTable(st, &s.recent, (*spendSlot).walk)
 	walkTable(st, &s.waitingHeads, func(heads *[]waitingHead, _ *codec.Codec) {
@@ -88,9 +91,14 @@ func (s *state) walk(st *stream) {
 	walkTable(st, &s.marks, (*mark).walk)
 	walkTable(st, &s.rolls, (*roll).walk)
 	walkList(st, &s.months, (*trade).walk)
-	walkList(st, &s.orders, (*doneOrder).walk)
+	walkList(st, &s.orders, func(done **doneOrder, c *codec.Codec) {
+		if c.Reading() {
+			*done = new(doneOrder)
+		}
+		(*done).walk(c)
+	})
 	s.walkInbox(st)
-	s.walkArrivals(st)
+	s.walkArrival(st)
 }
 
 func (t *trade) walk(c *codec.Codec) {
@@ -105,11 +113,11 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.sales.rate)
 	c.Fixed(a.recovery[:])
 	c.Fixed(a.origin[:])
-	codec.Signed(c, &a.invitedUntil, &a.openedAt, &a.longLogsPaid)
-	codec.Signed(c, &a.opened)
+	codec.Signed(c, &a.invitedUntil, &a.openedAt, &a.longLogsPaid, &a.small.wholeAt)
+	codec.Signed(c, &a.opened, &a.small.first, &a.small.last)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments, &a.invitedAfter)
-	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.hasBookkeeper, &a.clerkInvited)
+	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.hasBookkeeper, &a.clerkInvited, &a.undone)
 }
 
 func (m *metClaim) walk(c *codec.Codec) {
@@ -248,8 +256,8 @@ func walkTable[I ~uint32, T any](st *stream, t *table[I, T], walk func(*T, *code
 }
 
 // walkSparse is walkTable for one in which some rows are vacant. Each run of rows that are kept follows the number that are not.
-// Only a writer asks which they are.
-func walkSparse[I ~uint32, T any](st *stream, t *table[I, T], vacant I, kept func(I) bool, walk func(*T, *codec.Codec)) {
+// Only a writer asks which they are, and it passes over blank pages, of which there are millions of rows.
+func walkSparse[I ~uint32, T any](st *stream, t *table[I, T], vacant I, kept func(I) bool, pastBlank func(I) I, walk func(*T, *codec.Codec)) {
 	if vacant == 0 {
 		walkTable(st, t, walk)
 		return
@@ -259,7 +267,7 @@ func walkSparse[I ~uint32, T any](st *stream, t *table[I, T], vacant I, kept fun
 	for i := I(0); i < n && st.Err() == nil; {
 		var gap, run I
 		for !st.Reading() && i+gap < n && !kept(i+gap) {
-			gap++
+			gap = max(gap+1, min(pastBlank(i+gap), n)-i)
 		}
 		for !st.Reading() && i+gap+run < n && kept(i+gap+run) {
 			run++

@@ -91,8 +91,8 @@ func (l *Ledger) note(n protocol.Note, expires protocol.Time) {
 // propose adds an order's signatures to those in the inbox. Given a batch, it first puts the order there in the steward's own name.
 func (l *Ledger) propose(a allowedAction) protocol.Result {
 	o, id, notes := l.command.Proposed, l.command.ProposedID, l.notes
-	i, decided := l.orderIndex[id]
-	decided = decided && l.orders[i].bindsStewards(o.Action.Kind)
+	done, decided := l.remembered(id)
+	decided = decided && done.bindsStewards(o.Action.Kind)
 	_, listed := l.listings[listing{batch{a.Key, a.Batch}, id}]
 	switch {
 	case !decided && (o.Expires < l.now || o.Expires > l.now.Add(protocol.MaxOrderLife)):
@@ -115,7 +115,7 @@ func (l *Ledger) propose(a allowedAction) protocol.Result {
 	}
 	l.noteSignatures(id, o)
 	if decided { // It may be a part of an import, whose other parts still wait.
-		l.decide(id, o, protocol.Result{Code: l.orders[i].code, Account: l.orders[i].account})
+		l.decide(id, o, protocol.Result{Code: done.code, Account: done.account})
 	} else if l.notes > notes && !l.wasDone(&o.Action) && l.isSuperseded(o, Signer{}) {
 		// So nobody else signs it in vain. The check is costly, so a repeat that adds nothing goes without.
 		l.decide(id, o, protocol.Result{Code: protocol.Superseded})

@@ -30,7 +30,7 @@ import (
 // before it.
 type Ledger struct {
 	state
-	orderIndex map[protocol.Hash]int                    // into state.orders
+	orderIndex map[protocol.Hash][]*doneOrder           // state.orders, for looking up
 	ordersBy   map[Signer]int                           // how many of them each has
 	madeGood   map[protocol.DeviceID]map[claim]metClaim // state.claims, for looking up
 	markIndex  map[cell]uint32                          // into state.marks
@@ -98,6 +98,9 @@ type Applied struct {
 	hashes        []protocol.Hash    // of Block.Commands
 	changed, idle protocol.Tree
 }
+
+// PlaceOf returns the place in Results of a command that changed the ledger, or -1.
+func (a *Applied) PlaceOf(command protocol.Hash) int { return slices.Index(a.hashes, command) }
 
 // Confirmation joins Results[i] to the certificate of the block's outcome.
 func (a *Applied) Confirmation(i int, certificate protocol.Certificate) *protocol.Confirmation {
@@ -184,6 +187,7 @@ func (l *Ledger) Replay(b *protocol.Block, commands []*protocol.Verified) (*Appl
 // changed nothing. Such a command must really leave no trace, for the archive
 // drops it.
 func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []protocol.Result) {
+	l.holdPages(true)
 	l.past.begin(&l.state)
 	l.height++
 	l.block = new(Applied)
@@ -197,7 +201,9 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 			l.mark(resumedSetting.of())
 		}
 		l.turnMonth()
+		l.holdPages(false) // Any number of grants may be undated, and each is changed by itself.
 		l.dateGrants()
+		l.holdPages(true)
 		l.dateSpends()
 		l.forgetOrders()
 	}
@@ -223,7 +229,7 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 		a.Block.TailKeys = append(a.Block.TailKeys, v.TailKeys...)
 		a.hashes = append(a.hashes, v.Hash)
 	}
-	l.payOpeningCredits()
+	l.settleMove()
 	l.countIdleness(passed, len(a.Block.Commands) == 0)
 	return idle
 }
@@ -266,6 +272,7 @@ func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed 
 }
 
 func (l *Ledger) finish(idle protocol.Hash) *Applied {
+	defer l.holdPages(false)
 	a := l.block
 	if a.Committee != nil {
 		a.Results = append(a.Results, protocol.Result{Command: a.recovery, Committee: a.Committee, LossAccepted: a.lossAccepted})
@@ -332,7 +339,7 @@ func (s *state) fork() state {
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
 	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops, f.claims = s.stops.fork(), s.claims.fork()
-	f.arrivals = s.forkArrivals()
+	f.arrival.unsettled = slices.Clip(s.arrival.unsettled)
 	f.marks, f.rolls = s.marks.fork(), s.rolls.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
 	f.orders, f.months, f.inbox = slices.Clip(s.orders), slices.Clip(s.months), slices.Clip(s.inbox) // only ever appended to or replaced

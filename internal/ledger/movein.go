@@ -11,50 +11,82 @@ import (
 // A cooperative's old books come in parts, in any order. Each part opens its accounts, and moves their debts to the
 // reserve at once, so that no debtor ever has more credit than the books give. The reserve holds that money as its escrow,
 // which keeps it from every other use. Balances above zero are paid from it only once the last part has shown that all add up.
+// Until then the stewards can undo the move, since the reserve still has all that it must give back.
 
-// creditStep is how many of those one block pays, so that no sync waits long behind it.
-const creditStep = 4096
-
-// An arrival is some books that are not all in, or not all paid.
+// An arrival is the books that are not all in, or not all settled. The ledger takes one list at a time.
 type arrival struct {
 	protocol.Books
-	opened     uint64          // of its rows
 	held, owed protocol.Amount // the debts that back the credits, and the sum of those
-	credits    []openingCredit // still to be paid
+	undone     bool
+	unsettled  []openingBalance // never changed in place
 }
 
-type openingCredit struct {
-	to     protocol.AccountID
-	amount protocol.Amount
+type openingBalance struct {
+	account protocol.AccountID
+	amount  protocol.Amount
 }
+
+// moveProgress is how far the arrival has come, as protocol.Overview says it. At most one of the two is not zero.
+type moveProgress struct{ awaited, toSettle uint64 }
 
 func (l *Ledger) moveIn(a allowedAction) protocol.Result {
-	if a.Books == (protocol.Books{}) {
+	r, awaited := l.arrival, l.move.awaited
+	switch {
+	case a.Books == protocol.Books{} && (awaited == 0 || !protocol.HasMemberNos(a.Openings)):
 		return l.openOnce(a)
+	case a.Books == r.Books && awaited > 0:
+	case r.Books != protocol.Books{}: // They could never be finished if another order took a number that they have yet to bring.
+		return protocol.Result{Code: protocol.AlreadyImported}
+	case l.isUsed(a.Books.RefName()) || l.isUsed(a.Books.EndName()):
+		return protocol.Result{Code: protocol.AlreadyImported}
+	default:
+		r, awaited = arrival{Books: a.Books}, a.Books.Rows
 	}
-	isThis, r := func(r arrival) bool { return r.Books == a.Books }, arrival{Books: a.Books}
-	if i := slices.IndexFunc(l.arrivals, isThis); i >= 0 {
-		r = l.arrivals[i]
-	}
+	rows := uint64(len(a.Openings))
 	debts, credits := protocol.SumBalances(a.Openings)
-	r.opened, r.held, r.owed = r.opened+uint64(len(a.Openings)), r.held+debts, r.owed+credits
-	if r.opened > r.Rows || r.opened == r.Rows && r.held != r.owed || r.owed > maxLimits {
+	if r.held, r.owed = r.held+debts, r.owed+credits; rows > awaited || rows == awaited && r.held != r.owed || r.owed > maxLimits {
 		return protocol.Result{Code: protocol.Unbalanced}
 	}
 	result := l.openOnce(a)
 	if result.Code != protocol.OK {
 		return result
+	} else if awaited == r.Rows {
+		l.beginMove(r.Books)
 	}
 	for i, o := range a.Openings {
-		if id := result.Account + protocol.AccountID(i); o.Balance > 0 {
-			r.credits = append(r.credits, openingCredit{id, o.Balance})
-		} else if o.Balance < 0 {
+		id := result.Account + protocol.AccountID(i)
+		if r.unsettled = append(r.unsettled, openingBalance{id, o.Balance}); o.Balance < 0 {
 			l.transfer(protocol.Posting{Kind: protocol.MovedByOpening, Account: id, To: protocol.Reserve, Amount: -o.Balance})
 		}
 	}
 	l.editAccount(protocol.Reserve).escrow += debts
-	l.arrivals = append(slices.DeleteFunc(l.arrivals, isThis), r)
+	if l.move.awaited = awaited - rows; l.move.awaited == 0 {
+		r.unsettled = slices.DeleteFunc(slices.Clone(r.unsettled), func(b openingBalance) bool { return b.amount <= 0 })
+	}
+	l.arrival = r
 	return result
+}
+
+func (l *Ledger) beginMove(books protocol.Books) {
+	l.mark(cell(books.RefName())).terms = books.ID
+	if none := (protocol.Books{}).RefName(); !l.isUsed(none) { // Only a ledger's first books need no reference.
+		l.mark(cell(none)).terms = books.RefName()
+	}
+	l.mark(moveSetting.of()) // An order to undo that was drafted before now meant another move.
+}
+
+func (l *Ledger) isUsed(name protocol.ShortHash) bool {
+	return l.markOf(cell(name)).terms != protocol.ShortHash{}
+}
+
+// undoMove leaves the books' reference used up, so no part of them that was held back can come afterwards.
+func (l *Ledger) undoMove(allowedAction) protocol.Result {
+	if l.move.awaited == 0 {
+		return protocol.Result{Code: protocol.NotWaiting}
+	}
+	l.arrival.undone, l.move.awaited = true, 0
+	l.mark(cell(l.arrival.UndoneName())).terms = l.arrival.ID
+	return protocol.Result{}
 }
 
 // openOnce opens a part's accounts, unless that could bring an old number twice.
@@ -71,21 +103,11 @@ func (l *Ledger) openOnce(a allowedAction) protocol.Result {
 		}
 		brought[key] = struct{}{}
 	}
-	// Books that are partly in could never be finished if another order took a number that they have yet to bring.
-	if len(brought) > 0 && l.mustWait(a.Books) {
-		return protocol.Result{Code: protocol.AlreadyImported}
-	}
 	result := l.openAccounts(a)
 	if result.Code == protocol.OK {
 		maps.Copy(l.memberNos, brought)
 	}
 	return result
-}
-
-// mustWait reports whether other books are partly in, and these have not begun.
-func (s *state) mustWait(books protocol.Books) bool {
-	return slices.ContainsFunc(s.arrivals, func(r arrival) bool { return r.opened < r.Rows }) &&
-		!slices.ContainsFunc(s.arrivals, func(r arrival) bool { return r.Books == books })
 }
 
 // memberNoHash stands for an old number in the index, which thus has no pointers for the garbage collector to follow.
@@ -95,56 +117,64 @@ func memberNoHash(memberNo string) protocol.ShortHash {
 
 func (l *Ledger) indexMemberNos() {
 	l.memberNos = map[protocol.ShortHash]struct{}{}
-	for _, label := range l.accountNames.stored {
-		if _, memberNo := splitLabel(*label); memberNo != "" {
+	for id, label := range l.accountNames.stored {
+		if _, memberNo := splitLabel(*label); memberNo != "" && !l.accounts.at(id).undone {
 			l.memberNos[memberNoHash(memberNo)] = struct{}{}
 		}
 	}
 }
 
-// payOpeningCredits pays the next few, of the first books that are all in.
-func (l *Ledger) payOpeningCredits() {
-	i := slices.IndexFunc(l.arrivals, func(r arrival) bool { return r.opened == r.Rows })
-	if i < 0 {
+// settleMove pays the next few credits of books that are all in, or closes the next few accounts of books that are undone.
+func (l *Ledger) settleMove() {
+	r := &l.arrival
+	if r.Books == (protocol.Books{}) || l.move.awaited > 0 {
 		return
 	}
-	r := &l.arrivals[i]
-	for _, c := range r.credits[:min(len(r.credits), creditStep)] {
-		r.credits, r.held, r.owed = r.credits[1:], r.held-c.amount, r.owed-c.amount
-		l.editAccount(protocol.Reserve).escrow -= c.amount
-		l.transfer(protocol.Posting{Kind: protocol.MovedByOpening, Account: protocol.Reserve, To: c.to, Amount: c.amount})
+	for _, b := range r.unsettled[:min(len(r.unsettled), protocol.MoveStep)] {
+		if r.unsettled = r.unsettled[1:]; r.undone {
+			l.undoOpening(b)
+		} else {
+			l.payFromHeld(protocol.MovedByOpening, b.account, b.amount)
+		}
 	}
-	if len(r.credits) == 0 {
-		l.mark(cell(r.EndName())).terms = r.EndName()
-		l.arrivals = slices.Delete(l.arrivals, i, i+1)
+	if l.move.toSettle = uint64(len(r.unsettled)); l.move.toSettle > 0 {
+		return
+	} else if !r.undone {
+		l.mark(cell(r.EndName())).terms = r.ID
 	}
+	*r = arrival{}
 }
 
-// heldForArrivals is what the reserve's escrow must be.
-func (s *state) heldForArrivals() (sum protocol.Amount) {
-	for i := range s.arrivals {
-		sum += s.arrivals[i].held
-	}
-	return sum
+func (l *Ledger) payFromHeld(kind protocol.Movement, to protocol.AccountID, amount protocol.Amount) {
+	l.arrival.held -= amount
+	l.editAccount(protocol.Reserve).escrow -= amount
+	l.transfer(protocol.Posting{Kind: kind, Account: protocol.Reserve, To: to, Amount: amount})
 }
 
-func (s *state) forkArrivals() []arrival {
-	forked := slices.Clone(s.arrivals)
-	for i := range forked {
-		forked[i].credits = slices.Clip(forked[i].credits) // they are never changed in place
+// undoOpening closes an account like any leaver's, so whatever it has paid or been paid meanwhile stands.
+func (l *Ledger) undoOpening(b openingBalance) {
+	if b.amount < 0 {
+		l.payFromHeld(protocol.MovedByUndoing, b.account, -b.amount)
 	}
-	return forked
+	l.closeAccount(allowedAction{Action: &protocol.Action{Account: b.account}})
+	l.editAccount(b.account).undone = true
+	_, memberNo := splitLabel(*l.accountNames.at(b.account))
+	delete(l.memberNos, memberNoHash(memberNo))
 }
 
-func (s *state) walkArrivals(st *stream) {
-	walkList(st, &s.arrivals, func(r *arrival, c *codec.Codec) {
-		c.Fixed(r.ID[:])
-		codec.Signed(c, &r.Rows, &r.opened)
-		codec.Signed(c, &r.held, &r.owed)
-		walkList(st, &r.credits, func(credit *openingCredit, c *codec.Codec) {
-			codec.Signed(c, &credit.to)
-			codec.Signed(c, &credit.amount)
-			c.Require(credit.to < s.accounts.len, "an opening balance is nobody's")
-		})
+// isUndone is false again once the stewards have reopened the account.
+func (a *account) isUndone() bool { return a.undone && a.closed }
+
+func (s *state) walkArrival(st *stream) {
+	r, c := &s.arrival, st.Codec
+	c.Fixed(r.ID[:])
+	walkText(&r.Ref, c)
+	codec.Signed(c, &r.Rows, &s.move.awaited, &s.move.toSettle)
+	codec.Signed(c, &r.held, &r.owed)
+	c.Flags(&r.undone)
+	walkList(st, &r.unsettled, func(b *openingBalance, c *codec.Codec) {
+		codec.Signed(c, &b.account)
+		codec.Signed(c, &b.amount)
+		c.Require(b.account < s.accounts.len, "an opening balance is nobody's")
 	})
 }

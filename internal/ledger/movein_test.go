@@ -10,9 +10,11 @@ import (
 )
 
 // partsOf cuts some members into orders of a size.
-func partsOf(size int, members ...p.Opening) (parts []p.Action) {
+func partsOf(size int, members ...p.Opening) []p.Action { return partsUnder("", size, members...) }
+
+func partsUnder(ref string, size int, members ...p.Opening) (parts []p.Action) {
 	for some := range slices.Chunk(members, size) {
-		parts = append(parts, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members), First: uint64(size * len(parts)), Openings: some})
+		parts = append(parts, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members, ref), First: uint64(size * len(parts)), Openings: some})
 	}
 	return parts
 }
@@ -68,7 +70,7 @@ func TestTheCooperativeCannotUseTheDebtsThatItHolds(t *testing.T) {
 func TestAnOldNumberComesOnlyOnce(t *testing.T) {
 	w := newWorld(t)
 	pair := func(debtor, creditor string) p.Action {
-		return partsOf(2, p.Opening{MemberNo: debtor, Limit: 50, Balance: -50}, p.Opening{MemberNo: creditor, Balance: 50})[0]
+		return partsUnder(debtor+" and "+creditor, 2, p.Opening{MemberNo: debtor, Limit: 50, Balance: -50}, p.Opening{MemberNo: creditor, Balance: 50})[0]
 	}
 	equal(t, w.order(pair("B1", "017")).Code, p.OK)
 	for range 2 {
@@ -86,7 +88,7 @@ func TestAnOldNumberComesOnlyOnce(t *testing.T) {
 
 func TestNoOrderTakesAnOldNumberFromBooksThatArePartlyIn(t *testing.T) {
 	w, ada, ben := newWorld(t), p.Opening{MemberNo: "1", Limit: 50, Balance: -50}, p.Opening{MemberNo: "2", Balance: 50}
-	first, resorted := partsOf(1, ada, ben), partsOf(1, ben, ada)
+	first, resorted := partsOf(1, ada, ben), partsUnder("resorted", 1, ben, ada)
 	equal(t, w.order(first[0]).Code, p.OK)
 	w.restart()
 	for _, other := range append(resorted, partsOf(1, p.Opening{MemberNo: "2"})...) {
@@ -94,6 +96,69 @@ func TestNoOrderTakesAnOldNumberFromBooksThatArePartlyIn(t *testing.T) {
 	}
 	equal(t, w.view(w.order(first[1]).Account).Balance, 50)
 	equal(t, w.order(partsOf(1, p.Opening{MemberNo: "3"})[0]).Code, p.OK)
+}
+
+func TestBalancesComeOnceUnderEachReferenceWhateverTheListSays(t *testing.T) {
+	ada, ben, titled := p.Opening{Name: "Ada", Limit: 50, Balance: -50}, p.Opening{Name: "Ben", Balance: 50}, p.Opening{Name: "Mr Ben", MemberNo: "2", Balance: 50}
+	for _, ref := range []string{"", "ours"} {
+		w := newWorld(t)
+		for _, part := range partsUnder(ref, 1, ada, ben) {
+			equal(t, w.order(part).Code, p.OK)
+			w.restart()
+			for _, again := range slices.Concat(partsUnder(ref, 1, ben, ada), partsOf(2, ben, ada), partsUnder(ref, 2, ada, titled), partsUnder("other", 2, ada, ben)) {
+				equal(t, w.order(again).Code, p.AlreadyImported)
+			}
+		}
+		equal(t, w.overview().Credit, 50)
+		equal(t, w.order(partsUnder("neighbours", 2, ada, titled)[0]).Code, p.OK)
+		equal(t, w.overview().Credit, 100)
+	}
+}
+
+func TestAnUnfinishedMoveCanBeUndoneAndBegunAgain(t *testing.T) {
+	w, undo := newWorld(t), p.Action{Kind: p.UndoMove}
+	members := []p.Opening{{Name: "Ada", MemberNo: "1", Limit: 100, Balance: -70}, {Name: "Ben", MemberNo: "2", Balance: 100}, {Name: "Cy", MemberNo: "3", Limit: 30, Balance: -30}}
+	parts, early := partsOf(2, members...), coop.OrderAfter(w.Point(), undo, w.now+1000)
+	ada := w.order(parts[0]).Account
+	before := w.Height()
+	equal(t, w.apply(early).Code, p.Superseded)
+	equal(t, w.overview().RowsAwaited, 1)
+	equal(t, w.order(undo).Code, p.OK)
+	equal(t, fixture.Must(w.Account(before, ada)).MemberNo, "1")
+	equal(t, fixture.Must(w.Overview(before)).RowsAwaited, 1)
+	equal(t, w.order(parts[1]).Code, p.AlreadyImported)
+	for _, id := range []p.AccountID{ada, ada + 1} {
+		v := w.view(id)
+		equal(t, fmt.Sprint(v.Closed, v.Balance, v.Limit, v.MemberNo), "true 0.00 0.00")
+	}
+	o := w.overview()
+	equal(t, [5]p.Amount{o.MovingIn, o.Funds, o.Limits, o.Credit, p.Amount(o.RowsAwaited)}, [5]p.Amount{})
+	equal(t, fixture.Must(w.Report(&p.Query{Height: w.Height(), Report: p.Namesakes, Names: []string{"Ada"}})).Count, 0)
+
+	equal(t, w.order(partsUnder("second", 2, members...)[0]).Code, p.OK)
+	equal(t, w.order(undo).Code, p.OK)
+	w.restart()
+	for _, part := range partsUnder("third", 2, members...) {
+		equal(t, w.order(part).Code, p.OK)
+	}
+	equal(t, w.order(undo).Code, p.NotWaiting)
+	equal(t, w.overview().Credit, 100)
+}
+
+func TestALargeMoveIsUndoneOverSeveralBlocksThatEachAddUp(t *testing.T) {
+	const debtors = 10_000
+	w, members := newWorld(t), append(slices.Repeat([]p.Opening{{Limit: 1, Balance: -1}}, debtors), p.Opening{Balance: debtors})
+	for _, part := range partsOf(debtors/25, members...)[:25] {
+		equal(t, w.order(part).Code, p.OK)
+	}
+	equal(t, w.order(p.Action{Kind: p.UndoMove}).Code, p.OK)
+	for _, left := range []p.Amount{debtors - p.MoveStep, debtors - 2*p.MoveStep, 0} {
+		o := w.overview()
+		equal(t, [5]p.Amount{o.MovingIn, o.Limits, p.Amount(o.RowsToSettle), o.Funds, o.Sum}, [5]p.Amount{left, left, left})
+		w.Clone().Apply(w.Height()+1, w.now, nil)
+		w.restart()
+		w.apply()
+	}
 }
 
 func TestManyOpeningCreditsArePaidOverSeveralBlocks(t *testing.T) {
@@ -105,7 +170,7 @@ func TestManyOpeningCreditsArePaidOverSeveralBlocks(t *testing.T) {
 	for _, part := range partsOf(p.MaxOpenings, members...) {
 		equal(t, w.order(part).Code, p.OK)
 	}
-	end := p.BooksOf(members).EndName()
+	end := p.BooksOf(members, "").EndName()
 	for _, left := range []p.Amount{creditors - 4096, creditors - 2*4096, 0} {
 		equal(t, w.overview().MovingIn, left)
 		equal(t, *fixture.Must(w.Reference(&p.Query{Height: w.Height(), Cursor: end[:]})) != p.Reference{}, left == 0)
@@ -140,4 +205,12 @@ func TestACorrectedNameKeepsItsNumberItsOriginAndItsPast(t *testing.T) {
 	equal(t, len(found), 1)
 	equal(t, found[0].Name+found[0].MemberNo, "Upper FarmA7")
 	equal(t, found[0].Origin, before.Origin)
+}
+
+func TestAnOldNumberIsFoundWithOrWithoutItsZeros(t *testing.T) {
+	w := newWorld(t)
+	w.order(partsOf(2, p.Opening{Name: "Ada", MemberNo: "007"}, p.Opening{Name: "Ben", MemberNo: "70"})[0])
+	for _, search := range []string{"7", "007", "070"} {
+		equal(t, len(fixture.Must(w.Accounts(&p.Query{Height: w.Height(), Search: search})).Accounts), 1)
+	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -29,13 +30,17 @@ func (b *lookBack) label(id protocol.AccountID) (name, memberNo string) {
 	if b.vacantAccounts > 0 && b.account(id).isVacant() {
 		return "", ""
 	}
-	renamed := &b.ledger.past.renamed
+	label, renamed := *b.accountNames.at(id), &b.ledger.past.renamed
 	for n := b.then.renamed + 1; n <= renamed.count; n++ { // Each took an order of the stewards, so they are few.
 		if former := renamed.item(n); former.account == id {
-			return splitLabel(former.label)
+			label = former.label
+			break
 		}
 	}
-	return splitLabel(*b.accountNames.at(id))
+	if name, memberNo = splitLabel(label); memberNo != "" && b.account(id).undone {
+		return name, ""
+	}
+	return name, memberNo
 }
 
 func (b *lookBack) name(id protocol.AccountID) string {
@@ -43,10 +48,10 @@ func (b *lookBack) name(id protocol.AccountID) string {
 	return name
 }
 
-// isFound reports whether an account has the words of a search in its name, or all of it as its old number.
+// isFound reports whether an account has the words of a search in its name, or all of it as its old number, whatever zeros are in front.
 func (b *lookBack) isFound(id protocol.AccountID, search string, words []string) bool {
 	name, memberNo := b.label(id)
-	return strings.EqualFold(memberNo, search) || protocol.HasWords(name, words)
+	return memberNo != "" && strings.EqualFold(strings.TrimLeft(memberNo, "0"), strings.TrimLeft(search, "0")) || protocol.HasWords(name, words)
 }
 
 // A formerLabel is what an account was called before it was renamed.
@@ -86,26 +91,40 @@ func (l *Ledger) Match(q *protocol.Query) (*bool, error) {
 // NameParties adds the name of the other account in each line of a view's statement. There is no directory: a
 // member learns names only in this way, and from requests and receipts. During a rush it adds none, to save bytes.
 func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
+	if view.Statement == nil || view.Rush {
+		return nil
+	}
 	b, err := l.lookBack(q.Height)
-	if err != nil || view.Statement == nil || view.Rush {
+	if err != nil {
 		return err
 	}
-	view.Names = make(protocol.Names, len(view.Statement.Entries))
+	if clear(view.Names); view.Names == nil {
+		view.Names = make(protocol.Names, len(view.Statement.Entries))
+	}
+	var small smallPayments
+	if q.Account < b.accounts.len && b.account(q.Account).small.last > 0 && !b.present().IsSteward(q.Key) {
+		small = b.account(q.Account).small
+	}
 	otherIn := func(line *protocol.Line) protocol.AccountID {
 		if line.From == q.Account {
 			return line.To
 		}
 		return line.From
 	}
-	for i := range view.Statement.Entries {
-		if rest := view.Statement.Entries[i:]; i%warmBatch == 0 {
-			warm(&b.accounts, &l.past.accounts, rest, otherIn, func(a *account) uint64 { return a.opened })
-			warm(&b.accountNames, nil, rest, otherIn, firstByte)
-		}
-		line := &view.Statement.Entries[i]
-		other := otherIn(line)
-		if other < b.accounts.len && !b.account(other).isVacant() && line.Height > b.account(other).opened { // a payment from before then bounced, and tells no name
-			view.Names[other] = q.Readable(b.name(other))
+	// A payer's account was open, so its row need not be read. Version 1 withholds its name for the block that opened it.
+	isPayer := func(line *protocol.Line) bool {
+		return line.From != q.Account && line.Kind == protocol.MovedBySpend && b.Rules() >= 2
+	}
+	for lines := range slices.Chunk(view.Statement.Entries, warmBatch) {
+		warm(&b.accountNames, nil, lines, otherIn, firstByte)
+		warm(&b.accounts, &l.past.accounts, lines, func(line *protocol.Line) protocol.AccountID { return line.To }, func(a *account) uint64 { return a.opened })
+		for i := range lines {
+			line, other := &lines[i], otherIn(&lines[i])
+			if line.From == q.Account && small.hidesPayee(line) {
+				continue
+			} else if other < b.accounts.len && (isPayer(line) || !b.account(other).isVacant() && line.Height > b.account(other).opened) { // a payment from before then bounced, and tells no name
+				view.Names[other] = q.Readable(b.name(other))
+			}
 		}
 	}
 	return nil

@@ -72,12 +72,16 @@ func (s *state) usedFrom(first protocol.AccountID, row func(protocol.AccountID) 
 	return func(yield func(protocol.AccountID) bool) {
 		for id := first; id < s.accounts.len; id++ {
 			if s.vacantAccounts > 0 && s.accounts.isBlank(id) && s.balances.isBlank(id) {
-				id = min(s.accounts.pastBlank(id), s.balances.pastBlank(id)) - 1
+				id = s.pastBlankAccounts(id) - 1
 			} else if (s.vacantAccounts == 0 || *row(id) != account{} || balance(id) != 0) && !yield(id) {
 				return
 			}
 		}
 	}
+}
+
+func (s *state) pastBlankAccounts(id protocol.AccountID) protocol.AccountID {
+	return min(s.accounts.pastBlank(id), s.balances.pastBlank(id))
 }
 
 // reopenAccount opens an account under a vacant number, with whatever is held there.

@@ -81,11 +81,8 @@ func (l *Ledger) order(id protocol.Hash, o *protocol.Order, size int) (result pr
 
 // answered returns the answer that an order has had, unless this copy is the stewards' and that answer does not bind them.
 func (l *Ledger) answered(id protocol.Hash, o *protocol.Order) (done doneOrder, ok bool) {
-	i, ok := l.orderIndex[id]
-	if !ok {
-		return done, false
-	} else if done = l.orders[i]; done.bindsStewards(o.Action.Kind) {
-		return done, true
+	if done, ok = l.remembered(id); !ok || done.bindsStewards(o.Action.Kind) {
+		return done, ok
 	}
 	by, allowed := l.SignerOf(o)
 	return done, !allowed || by != Signer{}
@@ -114,16 +111,16 @@ func (l *Ledger) RecallOf(v *protocol.Verified) *protocol.Recall {
 // GiverOf returns whose order it is. Anyone can make a copy that nobody may give, so that is its first signer's.
 func (l *Ledger) GiverOf(v *protocol.Verified) Signer {
 	by, allowed := l.SignerOf(v.Order)
-	if i, remembered := l.orderIndex[v.OrderID]; remembered && !allowed {
-		return l.orders[i].by
+	if done, remembered := l.remembered(v.OrderID); remembered && !allowed {
+		return done.by
 	}
 	return by
 }
 
 // recall answers as order does for one that is remembered or has expired. Any other recall is passed over, with no result.
 func (l *Ledger) recall(r *protocol.Recall) (result protocol.Result, ok bool) {
-	if i, ok := l.orderIndex[r.Order]; ok && (!r.Stewards || l.orders[i].bindsStewards(r.Kind)) {
-		return l.orders[i].result(), true
+	if done, ok := l.remembered(r.Order); ok && (!r.Stewards || done.bindsStewards(r.Kind)) {
+		return done.result(), true
 	}
 	switch o := r.Lapsed; {
 	case o == nil || o.Expires >= l.now:
@@ -141,9 +138,21 @@ func (done doneOrder) bindsStewards(kind protocol.ActionKind) bool {
 }
 
 func (l *Ledger) rememberOrder(done doneOrder) {
-	l.orderIndex[done.id] = len(l.orders)
-	l.orders = append(l.orders, done)
+	l.orders = append(l.orders, &done)
+	l.indexOrder(&done)
+}
+
+func (l *Ledger) indexOrder(done *doneOrder) {
+	l.orderIndex[done.id] = append(l.orderIndex[done.id], done)
 	l.ordersBy[done.by]++
+}
+
+// remembered returns an order's latest answer. The stewards' copy of it may have had a second one.
+func (l *Ledger) remembered(id protocol.Hash) (done doneOrder, ok bool) {
+	if answers := l.orderIndex[id]; len(answers) > 0 {
+		return *answers[len(answers)-1], true
+	}
+	return done, false
 }
 
 // canRemember applies a key's quota of remembered orders, which keeps a member from filling every node's memory.
@@ -178,23 +187,44 @@ func (l *Ledger) forgetOrders() {
 			l.mark(o.by.cell())
 		}
 	}
-	l.orders = slices.DeleteFunc(slices.Clone(l.orders), func(o doneOrder) bool { return o.expires < l.now })
-	l.indexOrders()
+	kept := make([]*doneOrder, 0, len(l.orders)) // A snapshot may share the old list.
+	for _, o := range l.orders {
+		if o.expires >= l.now {
+			kept = append(kept, o)
+		} else {
+			l.unindexOrder(o)
+		}
+	}
+	l.orders = kept
 	l.sweepInbox()
 }
 
-func (l *Ledger) indexOrders() {
-	l.orderIndex = make(map[protocol.Hash]int, len(l.orders))
-	l.ordersBy = map[Signer]int{}
-	for i, o := range l.orders {
-		l.orderIndex[o.id] = i
-		l.ordersBy[o.by]++
+func (l *Ledger) unindexOrder(done *doneOrder) {
+	l.orderIndex[done.id] = slices.DeleteFunc(l.orderIndex[done.id], func(o *doneOrder) bool { return o == done })
+	if len(l.orderIndex[done.id]) == 0 {
+		delete(l.orderIndex, done.id)
 	}
+	if l.ordersBy[done.by]--; l.ordersBy[done.by] == 0 {
+		delete(l.ordersBy, done.by)
+	}
+}
+
+func (l *Ledger) indexOrders() {
+	l.orderIndex = make(map[protocol.Hash][]*doneOrder, len(l.orders))
+	l.ordersBy = map[Signer]int{}
+	for _, o := range l.orders {
+		l.indexOrder(o)
+	}
+}
+
+// isWithdrawn reports whether too few stewards still stand by an order. A large order's id is costly, and the inbox is usually empty.
+func (l *Ledger) isWithdrawn(o *protocol.Order) bool {
+	return len(l.standings) > 0 && !l.present().Authorize(o.Without(l.standings[o.ID(l.id)].withdrawn))
 }
 
 // SignerOf returns the highest authority that has signed an order and may give it, by protocol.ActionSpecs.
 func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
-	if l.present().Authorize(o) && l.present().Authorize(o.Without(l.standings[o.ID(l.id)].withdrawn)) {
+	if l.present().Authorize(o) && !l.isWithdrawn(o) {
 		return Signer{}, true
 	}
 	a := &o.Action

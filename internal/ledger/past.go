@@ -28,6 +28,12 @@ func newPast() past {
 	return p
 }
 
+// noPast is for a ledger that answers no queries. Every earlier height is too far back for it.
+func noPast() (p past) {
+	p.renamed.size = 1
+	return p
+}
+
 // A blockStart is where things stood before a block.
 type blockStart struct {
 	totals
@@ -42,6 +48,9 @@ func (p *past) now(s *state) blockStart {
 }
 
 func (p *past) begin(s *state) {
+	if p.blocks.size == 0 {
+		return
+	}
 	p.blocks.add(p.now(s))
 	p.accounts.begin()
 	p.balances.begin()
@@ -90,6 +99,9 @@ func (v *versions[I, T]) begin() { v.began = v.count }
 
 // edit returns a row to change, and saves it first unless this block has done so already.
 func (v *versions[I, T]) edit(t *table[I, T], id I) *T {
+	if v.size == 0 {
+		return t.edit(id)
+	}
 	page := int(id / newestPage)
 	if page >= len(v.newest) {
 		v.newest = append(v.newest, make([]*[newestPage]uint64, page+1-len(v.newest))...)
@@ -162,6 +174,7 @@ func (l *Ledger) creditPayees(payer protocol.AccountID, moves []protocol.Move) (
 		}
 		paid += m.Amount
 	}
+	l.countSmallPayments(payer, moves)
 	l.trade.addSpends(len(moves), paid, sales, refunds)
 	return paid
 }

@@ -106,7 +106,7 @@ func (l *Ledger) Report(q *protocol.Query) (*protocol.Report, error) {
 		}
 		v = b.view(id, v.Devices[:0])
 		amount, listed := measure(&v)
-		if !listed {
+		if !listed || q.Report == protocol.Namesakes && b.account(id).isUndone() { // Its member still needs an account.
 			continue
 		}
 		r.Count, r.Total = r.Count+1, r.Total+amount

@@ -16,6 +16,10 @@ type table[I ~uint32, T any] struct {
 	owned   []bool
 	blank   *shelf[T] // stands for every shelf that was never changed, and its one page for every such page
 	len     I
+
+	// These are nil unless the ledger is packed.
+	packer   *packer[T]
+	unpacker func(*table[I, T], I) *[pageSize]T
 }
 
 type shelf[T any] struct {
@@ -24,8 +28,14 @@ type shelf[T any] struct {
 }
 
 // at returns a row that the caller must not change.
-func (t *table[I, T]) at(i I) *T {
-	return &t.shelves[i/shelfSize].pages[i/pageSize%shelfPages][i%pageSize]
+func (t *table[I, T]) at(i I) *T { return &t.page(i, t.unpacker)[i%pageSize] }
+
+// page takes the unpacker as a parameter, since the compiler would not inline at if it called a method or a field.
+func (t *table[I, T]) page(i I, unpack func(*table[I, T], I) *[pageSize]T) (page *[pageSize]T) {
+	if page = t.shelves[i/shelfSize].pages[i/pageSize%shelfPages]; page != nil {
+		return page
+	}
+	return unpack(t, i)
 }
 
 // edit returns a row to change. It makes stale what at returned before.
@@ -36,13 +46,18 @@ func (t *table[I, T]) edit(i I) *T {
 	}
 	s := t.shelves[n]
 	if bit := uint64(1) << (p % 64); s.owned[p/64]&bit == 0 {
-		s.pages[p] = new(*s.pages[p])
+		if page := t.page(i, t.unpacker); t.packer == nil || page == t.blank.pages[0] { // A packed table shares no other.
+			s.pages[p] = new(*page)
+		}
 		s.owned[p/64] |= bit
 	}
 	return &s.pages[p][i%pageSize]
 }
 
 func (t *table[I, T]) add(row T) I {
+	if t.len%pageSize == 0 {
+		t.makeRoom()
+	}
 	t.skipTo(t.len + 1)
 	*t.edit(t.len - 1) = row
 	return t.len - 1
@@ -89,6 +104,9 @@ func (t *table[I, T]) stored(yield func(I, *T) bool) {
 }
 
 func (t *table[I, T]) fork() table[I, T] {
+	if t.packer != nil {
+		panic("ledger: a packed table cannot be forked")
+	}
 	clear(t.owned)
-	return table[I, T]{slices.Clone(t.shelves), make([]bool, len(t.owned)), t.blank, t.len}
+	return table[I, T]{shelves: slices.Clone(t.shelves), owned: make([]bool, len(t.owned)), blank: t.blank, len: t.len}
 }

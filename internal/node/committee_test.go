@@ -68,6 +68,12 @@ func startCommitteeOf(t *testing.T, spec local.Spec, quirks map[int]string) *com
 	t.Parallel()
 	machine <- struct{}{}
 	t.Cleanup(func() { <-machine })
+	return launch(t, spec, quirks)
+}
+
+// launch starts a committee in a test that already has its turn on the machine.
+func launch(t *testing.T, spec local.Spec, quirks map[int]string) *committee {
+	t.Helper()
 	spec.Dir, spec.Binary = t.TempDir(), os.Args[0]
 	folders, err := local.Create(spec)
 	require.NoError(t, err)

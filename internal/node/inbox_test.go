@@ -29,7 +29,8 @@ func TestLong_OneStewardCannotStallSyncs(t *testing.T) {
 	m := c.enrol()
 	_, eve := c.twoOfThree()
 	ledger := c.Roster.Ledger
-	c.costliestSync(c.ctx, m, 3*time.Second)
+	beats := startPacemaker(t, len(c.Nodes))
+	c.costliestSync(c.ctx, m, beats, 3*time.Second)
 	a := p.Action{Kind: p.SetLimits}
 	for i := range 3800 {
 		a.Limits = append(a.Limits, p.NewLimit{Account: p.AccountID(i%100 + 1)})
@@ -55,7 +56,7 @@ func TestLong_OneStewardCannotStallSyncs(t *testing.T) {
 			}
 		})
 	}
-	during := c.costliestSync(c.ctx, m, 60*time.Second)
+	during := c.costliestSync(c.ctx, m, beats, 60*time.Second)
 	stop()
 	group.Wait()
 	t.Logf("%d proposes sent", sent.Load())

@@ -75,7 +75,9 @@ func runNode(dir, quirk string) error {
 	case "hoards certificates":
 		hoardCertificates(&config)
 	case "keeps certificates to one node on cue":
-		keepCertificatesToOne(&config)
+		keepCertificates(&config, false)
+	case "keeps certificates from one node on cue":
+		keepCertificates(&config, true)
 	case "tells its cue as news":
 		config.Parts.EagerNews = func() bool { return true } // A peer that missed its restart would not ask until more blocks came.
 		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {

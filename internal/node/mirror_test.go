@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/mirror"
@@ -105,6 +107,18 @@ func TestLong_AMirrorFollowsThroughLiarsToACommitteeOfNewNodes(t *testing.T) {
 	c.judge()
 }
 
+func TestLong_AMirrorAuditsAPeriodFromAnOpening(t *testing.T) {
+	c := startEagerly(t, 4)
+	m := c.startMirror()
+	c.await("an opening", func() bool { return len(fixture.Must(filepath.Glob(m.StoreDir()+"/openings/*.signed"))) > 0 })
+	c.awaitSyncs(5)
+	m.awaitLevel(0)
+	whole := m.audit() // which compares the opening with its own replay
+	period := fixture.Must(store.Audit(c.ctx, disk.OS, m.StoreDir(), c.Roster, c.Roster.BlockVerifier, store.Scope{Days: protocol.Days{From: whole.Time + 1}}))
+	require.Positive(t, period.Opening)
+	require.Equal(t, whole.Outcome, period.Outcome)
+}
+
 func TestLong_AMirrorExposesARollbackBeforeAnyDeviceSyncs(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.startMirror()
@@ -130,7 +144,10 @@ func TestLong_AMirrorExposesARollbackBeforeAnyDeviceSyncs(t *testing.T) {
 }
 
 func TestLong_TheLedgerComesBackFromOneMirrorAfterAllSevenDisksAreLostUnderLoad(t *testing.T) {
-	for name, handover := range map[string]bool{"in the first epoch": false, "after a handover": true} {
+	for name, load := range map[string]struct {
+		handover bool
+		spends   int // in each sync
+	}{"in the first epoch": {false, 1}, "after a handover": {true, 1}, "with long logs": {false, 500}} {
 		t.Run(name, func(t *testing.T) {
 			c, all := startCommittee(t, 7, nil), []int{0, 1, 2, 3, 4, 5, 6}
 			m := c.startMirror()
@@ -148,13 +165,15 @@ func TestLong_TheLedgerComesBackFromOneMirrorAfterAllSevenDisksAreLostUnderLoad(
 			for _, payer := range payers {
 				trade.Go(func() {
 					for ; payer.sync(trading) == nil; c.syncs.Add(1) {
-						if payer.pay(shop, 1) == nil {
-							saved.Add(1)
+						for range load.spends {
+							if payer.pay(shop, 1) == nil {
+								saved.Add(1)
+							}
 						}
 					}
 				})
 			}
-			if handover {
+			if load.handover {
 				c.handOver(c.Roster.Charter.Nodes)
 				epoch++
 			}
@@ -188,4 +207,47 @@ func TestLong_TheLedgerComesBackFromOneMirrorAfterAllSevenDisksAreLostUnderLoad(
 			require.EqualValues(t, saved.Load(), m.audit().Spends)
 		})
 	}
+}
+
+// Three nodes come back from backups with checkpoints, two are empty and take snapshots of those, and two lie about history.
+func TestLong_OldBackupsSnapshotsAndAMirrorTogetherKeepEveryConfirmation(t *testing.T) {
+	c := startEagerly(t, 7)
+	m, backups := c.startMirror(), t.TempDir()
+	copyStore := func(from, to string) {
+		fixture.Must(store.Copy(c.ctx, disk.OS, from, to, nil))
+		require.NotZero(t, fixture.Must(store.CopyCheckpoint(disk.OS, from, to, nil)))
+	}
+	for i, n := range c.Nodes[:3] {
+		copyStore(n.StoreDir(), fmt.Sprint(backups, "/", i))
+		c.awaitSyncs(100)
+	}
+	c.handOver(c.Roster.Charter.Nodes)
+	far := c.health(0).Certified + 2*catchup.NewsEvery
+	c.await("more blocks", func() bool { return c.health(0).Certified > far })
+	c.stopTrade()
+	m.awaitLevel(0)
+	c.Kill()
+
+	c.rebuild(0, 1, 2, 3, 4, 5, 6)
+	for i, n := range c.Nodes {
+		if i < 3 {
+			copyStore(fmt.Sprint(backups, "/", i), n.StoreDir())
+		} else if i > 4 {
+			n.Env = []string{quirkVariable + "=false history"}
+		}
+		require.NoError(t, recovery.Freeze(n.Home, 1))
+	}
+	c.start(0, 1, 2, 3, 4, 5, 6)
+	c.await("the mirror's blocks", func() bool { return min(c.health(0).Certified, c.health(1).Certified, c.health(2).Certified) > far })
+	c.empty(3)
+	c.empty(4)
+	c.await("their snapshots", func() bool { return min(c.health(3).Lacking, c.health(4).Lacking) > 0 })
+	c.recover(acceptingLoss, 5, 6)
+	c.Nodes[5].Kill()
+	c.Nodes[6].Kill()
+	require.True(t, c.votes(3) && c.votes(4))
+	c.becomeWhole(3, 4)
+	c.judge()
+	c.auditStopped(0)
+	c.auditStopped(3)
 }

@@ -19,12 +19,12 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// keepCertificatesToOne loses every vote, certificate and handover, except those for the node whose key is the cue.
-func keepCertificatesToOne(config *node.Config) {
+// keepCertificates loses the votes, certificates and handovers for the node whose key is the cue, or else those for all other nodes.
+func keepCertificates(config *node.Config, fromThatNode bool) {
 	config.Parts.Intercept = func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 		tells := topic == confirm.TopicVote || topic == confirm.TopicReminder ||
 			(topic == catchup.TopicNews || topic == catchup.TopicHandovers) && len(message) > 16
-		if only := cue(config.Home.Dir); tells && only != "" && only != protocol.PublicKey(to).String() {
+		if key := cue(config.Home.Dir); tells && key != "" && (key == protocol.PublicKey(to).String()) == fromThatNode {
 			return nil, 0
 		}
 		return message, 0

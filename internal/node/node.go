@@ -2,6 +2,20 @@
 //
 // pipeline/sync.go follows a sync from a device's request to its confirmation, and is the
 // place to start. Package rejoin is how a node gets ready to take part.
+//
+// Each of those packages owns its state. Imports point down this list:
+//
+//	health            what the node tells its operator: its state, its gauges and the admin port
+//	mirror            watches the node's mirrors, and is also the mirror itself
+//	query             answers queries, and co-signs its peers' answers
+//	pipeline          runs the stages of a sync, from a command to its confirmation
+//	rejoin            gets the node up to date before it votes, and then fetches its history
+//	recovery          freezes a node, and ends its epoch at the block that the stewards name
+//	admission         decides what gets in, and holds the pending requests
+//	membership        the roster and its handovers; clears and probes a new committee
+//	replica           the ledger and the store, kept in step
+//	catchup, confirm  fetches certified blocks and snapshots; turns votes on outcomes into certificates
+//	metrics, home     counters and the peers' lies; the node's folder and configuration
 package node
 
 import (
@@ -160,6 +174,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time, ticket *recovery.Ticket)
 	folder, log, parts := n.config.Home, n.config.Log, n.config.Parts
 	gate, counts := admission.NewGate(), metrics.New()
 	lies := &metrics.Lies{Metrics: counts, Log: log, NameOf: n.members.NameOf}
+	mesh.SetCaught(lies.Lately)
 	peers := catchup.NewPeers(mesh, lies.Reporter("catch_up"))
 	prober := membership.NewProber(n.members, mesh, func() bool { return n.pipeline.HasVoted() }, parts.Network != nil, parts.ClaimsAnyRules)
 	n.rejoiner = &rejoin.Rejoiner{Home: folder, Replica: n.replica, Members: n.members, Prober: prober, Peers: peers, Log: log, Waiting: n.waiting, EagerSnapshots: parts.EagerSnapshots}
@@ -212,7 +227,7 @@ func recoveryTip(r *replica.Replica) recovery.Tip {
 // then, by a firewall that has kept the others, and a node could not tell beforehand whether it is ready.
 func (n *Node) keepLinks(ctx context.Context) error {
 	for range throttle.Every(ctx, 250*time.Millisecond) {
-		if !n.members.Seated() {
+		if n.queries.Mesh.KeepSpares(n.rejoiner.Topics(n.pipeline.HasVoted())...); !n.members.Seated() {
 			continue
 		}
 		for _, node := range n.members.Roster().Committee().Nodes {
@@ -316,6 +331,9 @@ func (n *Node) Crowded() bool { return n.pipeline.Gate.Busy() }
 
 // Notices returns those of f+1 nodes that are keeping readers waiting, encoded, or nil.
 func (n *Node) Notices() []byte { return n.pipeline.Gate.Lobby.Notices() }
+
+// LadenNotices is Notices, but only while the node is laden.
+func (n *Node) LadenNotices() []byte { return n.pipeline.Gate.Lobby.LadenNotices() }
 
 // Certificate returns the node's highest certificate, encoded.
 func (n *Node) Certificate() ([]byte, error) {

@@ -142,22 +142,32 @@ func TestLong_ALiarWhoKeepsBlocksComingStaysWithinThePlannedGrowth(t *testing.T)
 }
 
 // The archive has every block. Of one that only answers a replay it keeps a frame, the numbers, two roots and the roll.
+// A node answers the replay of a recent sync from memory, with no block, so only a new sync shows how many blocks there have been.
 func TestAReplayIsNotArchivedAndItsBlockTakesAFixedRoom(t *testing.T) {
-	const idleBlock = 16 + 12 + 2*33 + 8
+	const idleBlock, blocksRemembered = 16 + 12 + 2*33 + 8, 64
 	c := startCommittee(t, 1, nil)
-	log := &paddedLog{member: c.enrol(), ledger: c.Roster.Ledger}
+	log, other := &paddedLog{member: c.enrol(), ledger: c.Roster.Ledger}, &paddedLog{member: c.enrol(), ledger: c.Roster.Ledger}
 	log.pay(0, "")
+	other.pay(0, "")
 	sync := log.sync()
 	volume := func() []byte {
 		return fixture.Must(os.ReadFile(fixture.Must(filepath.Glob(filepath.Join(c.Nodes[0].StoreDir(), "archive", "*.blocks")))[0]))
 	}
-	first := fixture.Must(c.client.Submit(c.ctx, sync)).Outcome.Height
-	before := len(volume())
-	for range 20 {
-		fixture.Must(c.client.Submit(c.ctx, sync))
+	submit := func(raw []byte) int { return int(fixture.Must(c.client.Submit(c.ctx, raw)).Outcome.Height) }
+	replayAfter := func(height int) (blocks int) {
+		before := len(volume())
+		for range 20 {
+			submit(sync)
+		}
+		after := volume()
+		blocks = submit(other.sync()) - 1 - height
+		require.Equal(t, 1, bytes.Count(after, sync))
+		require.LessOrEqual(t, len(after)-before, blocks*idleBlock)
+		return blocks
 	}
-	after := volume()
-	blocks := int(fixture.Must(c.client.Submit(c.ctx, sync)).Outcome.Height - 1 - first)
-	require.Equal(t, 1, bytes.Count(after, sync))
-	require.LessOrEqual(t, len(after)-before, blocks*idleBlock)
+	replayAfter(submit(sync))
+	for range blocksRemembered {
+		submit(other.sync())
+	}
+	require.Positive(t, replayAfter(submit(other.sync())), "no replay was sequenced")
 }

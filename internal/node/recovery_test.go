@@ -239,6 +239,30 @@ func TestLong_ARecoveryBringsTheHandoverThatOnlyALiarHeld(t *testing.T) {
 	c.judge()
 }
 
+// The same, but all the nodes are replaced, so only those that leave have the handover's block.
+func TestLong_ARecoveryBringsThatHandoverToTheNodesThatLeft(t *testing.T) {
+	c := startCommittee(t, 4, map[int]string{3: "hoards certificates"})
+	m := c.enrol()
+	order := c.change([]protocol.Node{c.newcomer(), c.newcomer(), c.newcomer(), c.newcomer()})
+	c.Nodes[0].Kill()
+	ordering, giveUp := context.WithCancel(c.ctx)
+	go c.client.SubmitOrder(ordering, order, c.Steward)
+	c.await("the liar to hold the certificate", func() bool { return c.health(3).Epoch == 1 })
+	giveUp()
+	shown := c.archives().Roster
+	c.Kill()
+	for _, n := range c.Nodes[:3] {
+		require.NoError(t, recovery.Freeze(n.Home, 0))
+	}
+	c.freeze(4, 5, 6, 7)
+	c.start(0, 1, 2, 4, 5, 6, 7)
+	action, _, err := steward.PlanRecovery(c.ctx, c.transport, shown, steward.Terms{})
+	require.NoError(t, err)
+	c.carryOut(c.signedOrder(action))
+	c.awaitEpoch(2, 4, 5, 6, 7)
+	require.NoError(t, m.sync(c.ctx))
+}
+
 // Every node dies as it learns of the first recovery's handover, so the last block of that epoch is in no archive.
 func TestLong_ARecoveryFinishesTheOneBeforeIt(t *testing.T) {
 	const crashes = "crashes on cue"

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -46,11 +45,9 @@ func startEagerly(t *testing.T, nodes int) *committee {
 	}
 	c := startCommittee(t, nodes, quirks)
 	c.trade()
-	for _, n := range c.Nodes {
-		c.await("a checkpoint above what a node would just fetch", func() bool {
-			heights, _ := disk.Series{FS: disk.OS, Folder: filepath.Join(n.StoreDir(), "checkpoints"), Suffix: ".state"}.Heights()
-			return len(heights) > 0 && heights[0] > catchup.NewsEvery
-		})
+	c.await("more blocks than a node just fetches", func() bool { return c.health(0).Certified > 2*catchup.NewsEvery })
+	for i := range nodes {
+		c.awaitCheckpoint(i)
 	}
 	return c
 }
@@ -117,11 +114,7 @@ func TestLong_ANodeThatIsFarBehindKeepsItsBlocksAndItsIndexAcrossASnapshot(t *te
 	for left := c.health(1).Certified; c.health(1).Certified < left+300; { // so that a certificate is kept in between
 		c.awaitSyncs(checkpointWork)
 	}
-	var stewards sync.WaitGroup
-	for range 8 {
-		stewards.Go(func() { c.padArchive(10) }) // more than one span in all
-	}
-	stewards.Wait()
+	c.padArchive(80) // more than one span
 	c.awaitSyncs(2 * checkpointWork)
 	c.Nodes[0].Env = []string{quirkVariable + "=" + withoutHistory}
 	c.start(0)
@@ -158,10 +151,7 @@ func TestLong_NeitherOperatorsNorStewardsCanLeaveTooFewWholeArchives(t *testing.
 func TestLong_ACommitteeRecoversWithNodesThatLackHistory(t *testing.T) {
 	c := startEagerly(t, 4)
 	c.Kill()
-	for _, i := range []int{2, 3} { // An offer takes both.
-		c.start(i)
-		require.NoError(t, c.Nodes[i].WaitStarted(c.ctx))
-	}
+	c.start(2, 3)
 	c.empty(0)
 	c.empty(1)
 	c.await("their snapshots", func() bool { return min(c.health(0).Lacking, c.health(1).Lacking) > 0 })

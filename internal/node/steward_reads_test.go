@@ -136,9 +136,10 @@ func TestLong_OneStewardsChosenReportCannotStallSyncs(t *testing.T) {
 		})
 	}
 	group.Wait()
+	beats := startPacemaker(t, len(c.Nodes))
 	ctx, stop := context.WithTimeout(context.Background(), 100*time.Second)
 	defer stop()
-	c.costliestSync(ctx, m, 3*time.Second)
+	c.costliestSync(ctx, m, beats, 3*time.Second)
 	recent := fixture.Must(m.client.Recent(ctx))
 	t.Logf("%d blocks since the old height", recent.Height-old)
 	var answered atomic.Int64
@@ -160,7 +161,7 @@ func TestLong_OneStewardsChosenReportCannotStallSyncs(t *testing.T) {
 			})
 		}
 	}
-	during := c.costliestSync(ctx, m, 30*time.Second)
+	during := c.costliestSync(ctx, m, beats, 30*time.Second)
 	stop()
 	group.Wait()
 	t.Logf("%d reports of 2 KB answered", answered.Load())

@@ -46,6 +46,21 @@ func TestBadCommandsAreRefusedByNameAndNeverSequenced(t *testing.T) {
 	c.judge()
 }
 
+func TestACopyOfASyncThatWasJustConfirmedIsNotSequencedAgain(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	request := uint64(0)
+	c.await("a copy to get the first one's confirmation", func() bool { // On a slow machine, a copy may come too late.
+		request++
+		sync := c.signSync(m.Key, m.Device, request)
+		first, err := c.client.Submit(c.ctx, sync)
+		require.NoError(t, err)
+		c.await("node 1 to certify it", func() bool { return c.health(1).Certified >= first.Outcome.Height })
+		again, err := c.submit(1, sync)
+		return err == nil && again.Outcome == first.Outcome
+	})
+}
+
 func TestOnlyAnAccountsOwnKeysAndTheStewardsReadIt(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	owner, neighbour := c.enrol(), c.enrol()

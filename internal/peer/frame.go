@@ -67,8 +67,8 @@ func (l *Link) read(r io.Reader) error {
 		case kind == pieceFrame && int64(number) <= int64(cap(message)-len(message)):
 			message = message[:len(message)+int(number)]
 			_, err = io.ReadFull(r, message[len(message)-int(number):])
-			if counter := l.counter.Load(); counter != nil {
-				counter.Add(int64(number))
+			if watch := l.watcher.Load(); watch != nil && number > 0 {
+				(*watch)(message[1:], int(number), cap(message)-len(message))
 			}
 		default:
 			err = l.control(kind, number)
@@ -195,7 +195,7 @@ func (w *writer) reserve(reply bool) bool {
 		return false
 	}
 	defer raise(s.turn)
-	inWindow, ok := await(w, s.window, w.uplink.spare)
+	inWindow, ok := await(w, s.window, w.uplink.spareFor(w.Peer, reply))
 	if inWindow {
 		var number [4]byte
 		rand.Read(number[:])

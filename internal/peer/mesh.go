@@ -100,6 +100,7 @@ type Mesh struct {
 	liveness  map[ID]*peerLiveness
 	senders   map[route]*Link
 	idle      map[route]*Link // kept from an earlier call
+	spares    map[route]*Link // see KeepSpares
 
 	mirrors      map[ID]string
 	mirrorTopics []Topic
@@ -135,7 +136,7 @@ func Listen(config Config) (*Mesh, error) {
 	m := &Mesh{
 		config: config, tls: secure, listener: listener,
 		dials: map[ID]dialRecord{}, guests: map[ID]time.Time{}, acceptors: map[Topic]func(*Link){}, serving: map[ID]int{}, carrying: map[ID]int{},
-		senders: map[route]*Link{}, idle: map[route]*Link{}, sightings: map[sighting]netip.Addr{}, liveness: map[ID]*peerLiveness{},
+		senders: map[route]*Link{}, idle: map[route]*Link{}, spares: map[route]*Link{}, sightings: map[sighting]netip.Addr{}, liveness: map[ID]*peerLiveness{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.uplink = startUplink(m)

@@ -318,3 +318,23 @@ func TestAGuestsLinkLastsAsLongAsItsLongestInvitation(t *testing.T) {
 		t.Errorf("the stay has ended: %v", link.Err())
 	}
 }
+
+func TestAReplyThatHasNoRoomIsNotMadeAgainAndAgain(t *testing.T) {
+	a, b := pair(t)
+	var made atomic.Int32
+	b.Serve("large", func(context.Context, ID, []byte) ([]byte, error) {
+		made.Add(1)
+		return make([]byte, MaxRequest+1), nil
+	})
+	unread := &b.Dial(a.Self(), "echo").liveness.peer.unread
+	unread.Add(maxUnread)
+	for range 10 {
+		if _, err := a.Call(t.Context(), b.Self(), "large", nil); err == nil || made.Load() != 1 {
+			t.Fatalf("got %v, with %d replies made", err, made.Load())
+		}
+	}
+	unread.Add(-maxUnread)
+	if _, err := a.Call(t.Context(), b.Self(), "large", nil); err != nil {
+		t.Fatal(err)
+	}
+}

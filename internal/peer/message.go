@@ -36,6 +36,12 @@ func (m *Mesh) SendAndWait(to ID, topic Topic, message []byte) {
 	}
 }
 
+// SendIfClear is Send, unless the link is behind with earlier messages. It reports whether it took this one.
+func (m *Mesh) SendIfClear(to ID, topic Topic, message []byte) bool {
+	link := m.sender(route{to, topic})
+	return link.queued.Load() == 0 && link.Send(message)
+}
+
 // AllowLinger names the topics whose messages are many, small and not urgent. It applies to links that are opened later.
 func (m *Mesh) AllowLinger(topics ...Topic) {
 	m.mu.Lock()

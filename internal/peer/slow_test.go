@@ -124,3 +124,25 @@ func TestAPacedReplyKeepsItsPace(t *testing.T) {
 		}
 	})
 }
+
+func TestACallOnASpareLinkTakesOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trip = 2 * time.Second
+		a, b, _ := overALongCable(t, trip/2)
+		tripsToCall := func(topic Topic) time.Duration {
+			began := time.Now()
+			_, err := a.Call(t.Context(), b.Self(), topic, []byte{1})
+			require.NoError(t, err)
+			return time.Since(began) / trip
+		}
+		for _, topic := range []Topic{"first", "kept", "dropped"} {
+			b.Serve(topic, func(context.Context, ID, []byte) ([]byte, error) { return nil, nil })
+		}
+		require.EqualValues(t, 3, tripsToCall("first"))
+		a.KeepSpares("kept", "dropped")
+		time.Sleep(3 * trip)
+		a.KeepSpares("kept")
+		require.EqualValues(t, 1, tripsToCall("kept"))
+		require.EqualValues(t, 3, tripsToCall("dropped"))
+	})
+}

@@ -24,13 +24,15 @@ const (
 	leastSpare = 128 << 10
 	firstSpare = 3 << 20
 	mostSpare  = 1 << 30
+	// liarsSpare is for the replies to all known liars together. A node that was merely broken still gets that from each peer.
+	liarsSpare = 2 << 20
 
 	// Windows of messages suit round trips of up to nearTrip, and stretch in proportion beyond it. Only distance counts:
 	// a queue would stretch them, and so lengthen itself.
 	nearTrip, mostStretch = 50 * time.Millisecond, 8
 
-	// restAfter is how long the spare rate goes unused before the probes stop.
-	restAfter = 5 * time.Second
+	// Probes stop once the spare rate has gone unused for dozeAfter round trips. After restAfter, their links close.
+	dozeAfter, restAfter = 4, 5 * time.Second
 )
 
 // An uplink keeps the queue in the node's modem short. All links share that queue, and a vote waits behind
@@ -45,6 +47,9 @@ type uplink struct {
 	mesh  *Mesh
 	spare chan bool // each false is a quantum, outside any window
 	pace  *rate.Limiter
+
+	caught atomic.Pointer[func(ID) bool]
+	liars  *rate.Limiter
 
 	wanted chan struct{} // holds a token once a spare quantum has been taken
 	taken  atomic.Int64  // spare bytes, since the rate was last set
@@ -70,6 +75,7 @@ func (s *flow) release() { s.window <- true }
 
 func startUplink(m *Mesh) *uplink {
 	u := &uplink{mesh: m, spare: make(chan bool), pace: rate.NewLimiter(0, 0), wanted: make(chan struct{}, 1)}
+	u.liars = rate.NewLimiter(liarsSpare, 32*quantum)
 	u.setRate(firstSpare)
 	u.stretch.Store(1)
 	m.acceptors[probeTopic] = answerProbes
@@ -100,6 +106,17 @@ func (u *uplink) flowOf(l *Link, reply bool) *flow {
 		s, _ = u.flows.LoadOrStore(key, fresh)
 	}
 	return s.(*flow)
+}
+
+// SetCaught tells the mesh how to know a peer that has lied. Replies to such peers cannot fill the uplink.
+func (m *Mesh) SetCaught(caught func(ID) bool) { m.uplink.caught.Store(&caught) }
+
+// spareFor returns where a link may get its next quantum from, beyond its window, or nil.
+func (u *uplink) spareFor(to ID, reply bool) <-chan bool {
+	if caught := u.caught.Load(); reply && caught != nil && (*caught)(to) && !u.liars.AllowN(time.Now(), quantum) {
+		return nil
+	}
+	return u.spare
 }
 
 // placeSize is how many bytes a place in a window of messages to a peer stands for.
@@ -140,6 +157,9 @@ func (u *uplink) govern(ctx context.Context) {
 	defer func() { u.setRate(max(float64(u.pace.Limit()), firstSpare)) }()
 	probes, control := &probes{mesh: u.mesh, peers: map[ID]*probe{}}, controller{}
 	for lastUsed := time.Now(); time.Since(lastUsed) < restAfter; {
+		if time.Since(lastUsed) > dozeAfter*probes.roundTrip() && !u.awaitUse(ctx, restAfter-time.Since(lastUsed)) {
+			return
+		}
 		probes.send(ctx)
 		u.stretch.Store(stretchOf(u.mesh.atQuorum(append(u.mesh.seatedPeers(), u.mesh.Self()), (*tripTimer).distance)))
 		began := time.Now()
@@ -161,6 +181,20 @@ func (u *uplink) govern(ctx context.Context) {
 	case <-u.wanted:
 	default:
 	}
+}
+
+// awaitUse reports whether the spare rate is used within some time.
+func (u *uplink) awaitUse(ctx context.Context, patience time.Duration) bool {
+	for giveUp := time.After(patience); u.taken.Load() == 0; {
+		select {
+		case <-u.wanted:
+		case <-giveUp:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // A controller steers the queue towards its target.

@@ -104,3 +104,20 @@ func TestACallCountsItsReply(t *testing.T) {
 		t.Errorf("%d bytes were counted: %v", arrived.Load(), err)
 	}
 }
+
+func TestRepliesToKnownLiarsShareASmallPartOfTheUplink(t *testing.T) {
+	node := listen(t, Config{})
+	node.SetCaught(func(id ID) bool { return id[0] > 0 })
+	began, given := time.Now(), 0
+	for i := range 10_000 {
+		if node.uplink.spareFor(ID{byte(1 + i%2)}, true) != nil {
+			given += quantum
+		}
+	}
+	if most := 32*quantum + int(liarsSpare*time.Since(began).Seconds()); given == 0 || given > most {
+		t.Errorf("liars were given %d bytes, of %d at most", given, most)
+	}
+	if node.uplink.spareFor(ID{}, true) == nil || node.uplink.spareFor(ID{1}, false) == nil {
+		t.Error("other traffic was held back")
+	}
+}

@@ -74,6 +74,9 @@ func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Ro
 	a.openingsAt, _ = signaturesOf(a.openings).Heights() // There need be none.
 	if a.Days != (protocol.Days{}) {
 		err := a.replay(ctx, verifiers)
+		if a.Days.Until == 0 || a.Time < a.Days.Until { // It has come to what may only look like the archive's end.
+			err = errors.Join(err, archive.InspectFrom(fsys, blocks, a.Opening+1))
+		}
 		return a.Findings, err
 	}
 	a.states, err = checkpointDigests(checkpointsIn(fsys, folder))
@@ -162,6 +165,8 @@ func (f *Findings) count(p *protocol.Posting) {
 		f.OpeningDebts += p.Amount
 	} else if p.Kind == protocol.MovedByOpening {
 		f.OpeningCredits += p.Amount
+	} else if p.Kind == protocol.MovedByUndoing {
+		f.OpeningDebts = max(f.OpeningDebts-p.Amount, 0) // Moves come one at a time, so only the first can have begun before the days.
 	}
 }
 

@@ -15,13 +15,19 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
+// A CopyWatcher follows a Copy.
+type CopyWatcher struct {
+	// Ready is shown the epoch of the last block that will be added, once the two stores are known to be of one
+	// history, and before any block is added.
+	Ready    func(epoch uint32) error
+	Progress archive.Progress
+}
+
 // Copy brings the store in one folder up to the store in another, which may be in use, and returns
 // the copy's height. Only the archive is copied, and only what is new or damaged. A copy never has a gap, so
-// it stops at any that the source has beyond its end.
-//
-// Once the two are known to be of one history, and before any block is added, it shows ready the
-// epoch of the last block that it will add. That may be nil.
-func Copy(ctx context.Context, fsys disk.FS, from, to string, ready func(epoch uint32) error) (height uint64, err error) {
+// it stops at any that the source has beyond its end. The watcher may be nil.
+func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatcher) (height uint64, err error) {
+	watcher = cmp.Or(watcher, new(CopyWatcher))
 	source, err := archive.OpenReader(fsys, fsys.PathJoin(from, archiveFolder))
 	if err != nil {
 		return 0, err
@@ -40,11 +46,11 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, ready func(epoch u
 	}
 	// These may be of other blocks than the copy gets.
 	err = errors.Join(dropStatesAbove(checkpointsIn(fsys, to), target.Height()), history.Discard(fsys, fsys.PathJoin(to, indexFolder)))
-	if err = cmp.Or(err, target.CheckSource(source)); err == nil && ready != nil {
-		err = withLastEpoch(source, ready)
+	if err = cmp.Or(err, target.CheckSource(source)); err == nil && watcher.Ready != nil {
+		err = withLastEpoch(source, watcher.Ready)
 	}
 	if err == nil {
-		err = target.CopyFrom(ctx, source)
+		err = target.CopyFrom(ctx, source, watcher.Progress)
 	}
 	err = errors.Join(err, target.Close())
 	return target.Height(), err

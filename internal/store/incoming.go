@@ -83,10 +83,8 @@ func (in *Incoming) Close() error {
 // is no lower. No checkpoint may be saved afterwards: close the store, and open and load it again.
 func (s *Store) Adopt(ctx context.Context, ledger protocol.Hash, snapshot *protocol.Snapshot) error {
 	height := snapshot.Outcome.Height
-	if _, outcome, err := s.outcomeOf(ctx, ledger, height); err != nil {
+	if err := s.checkHistoryOf(ctx, ledger, snapshot); err != nil {
 		return err
-	} else if outcome != snapshot.Outcome {
-		return fmt.Errorf("the snapshot at height %d is of another history than the archive", height)
 	}
 	if err := errors.Join(s.keepForIndex(height), removeCheckpoints(s.checkpoints, above(0))); err != nil {
 		return s.check(err)
@@ -95,6 +93,14 @@ func (s *Store) Adopt(ctx context.Context, ledger protocol.Hash, snapshot *proto
 		return s.check(err)
 	}
 	return s.KeepSignatures(snapshot) // which also makes the new name durable
+}
+
+func (s *Store) checkHistoryOf(ctx context.Context, ledger protocol.Hash, snapshot *protocol.Snapshot) error {
+	_, outcome, err := s.outcomeOf(ctx, ledger, snapshot.Outcome.Height)
+	if err == nil && outcome != snapshot.Outcome {
+		return fmt.Errorf("the snapshot at height %d is of another history than the archive", snapshot.Outcome.Height)
+	}
+	return err
 }
 
 // Extend durably appends certified blocks that no ledger has applied, with the verified certificate of the last. That

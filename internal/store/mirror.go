@@ -2,15 +2,17 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
+	"slices"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A Mirror is a store with only an archive, which takes only certified blocks. Its Store can be read and scrubbed, but has no History.
+// A Mirror is a store with only openings and an archive, which takes only certified blocks. Its Store can be read and scrubbed, but has no History.
 type Mirror struct {
 	*Store
 	// passing is the height of a certificate that is on disk only until a later one is, or 0.
@@ -31,6 +33,7 @@ func OpenMirror(folder string, o Options) (*Mirror, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
+	s.checkpoints, s.stop = checkpointsIn(fsys, folder), func(error) {} // A failure with an opening does not stop it.
 	m := &Mirror{Store: s}
 	if err := s.keeper.open(s.archive); err != nil {
 		return nil, errors.Join(err, m.Close())
@@ -66,6 +69,37 @@ func (m *Mirror) Prove(certificate *protocol.Certificate, mustKeep bool) error {
 		m.passing = 0
 	}
 	return nil
+}
+
+// LastOpening returns the height and the time of the newest opening, or zeros.
+func (m *Mirror) LastOpening() (uint64, protocol.Time) {
+	openings := openingsBeside(m.checkpoints)
+	heights, _ := openings.Heights() // There need be none.
+	for _, height := range slices.Backward(heights) {
+		if at, err := timeOfOpening(openings, height); err == nil {
+			return height, at
+		}
+	}
+	return 0, 0
+}
+
+// ReceiveOpening is Receive for a snapshot that is to be an opening.
+func (m *Mirror) ReceiveOpening(manifest *protocol.Manifest) (*Incoming, error) {
+	if err := disk.Prepare(m.checkpoints.FS, m.checkpoints.Folder); err != nil {
+		return nil, err
+	}
+	return m.Receive(manifest)
+}
+
+// KeepOpening takes a verified snapshot that has come whole. The archive must have its block.
+func (m *Mirror) KeepOpening(ctx context.Context, ledger protocol.Hash, snapshot *protocol.Snapshot) error {
+	received := incomingOf(m.checkpoints).Path(snapshot.Outcome.Height)
+	if err := m.checkHistoryOf(ctx, ledger, snapshot); err != nil {
+		return err
+	} else if err := keepOpening(openingsBeside(m.checkpoints), received, snapshot); err != nil {
+		return err
+	}
+	return m.checkpoints.FS.Remove(received)
 }
 
 // Close lets go of the folder.

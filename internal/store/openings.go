@@ -25,12 +25,12 @@ func openingsBeside(checkpoints disk.Series) disk.Series {
 }
 
 // keepOpening makes a snapshot its month's opening. It shares the checkpoint's file, so that costs nothing until the month ends.
-func keepOpening(checkpoints disk.Series, snapshot *protocol.Snapshot) error {
-	openings, fsys, height := openingsBeside(checkpoints), checkpoints.FS, snapshot.Outcome.Height
+func keepOpening(openings disk.Series, file string, snapshot *protocol.Snapshot) error {
+	fsys, height := openings.FS, snapshot.Outcome.Height
 	if err := errors.Join(disk.Prepare(fsys, openings.Folder), fsys.RemoveAll(openings.Path(height))); err != nil {
 		return err
 	}
-	if err := vfs.LinkOrCopy(fsys, checkpoints.Path(height), openings.Path(height)); err != nil {
+	if err := vfs.LinkOrCopy(fsys, file, openings.Path(height)); err != nil {
 		return err
 	}
 	if err := snapshotFormat.WriteFile(fsys, signaturesOf(openings).Path(height), snapshot.Encode()); err != nil {
@@ -76,7 +76,7 @@ func copyOpenings(source, target disk.Series, top uint64) error {
 		_, err := timeOfOpening(openings, height)
 		return err == nil && isSound(openings, height, nil)
 	}
-	heights, _ := source.Heights() // A mirror has none.
+	heights, _ := source.Heights() // There need be none.
 	if len(heights) == 0 {
 		return nil
 	} else if err := disk.Prepare(target.FS, target.Folder); err != nil {
@@ -104,9 +104,13 @@ func openBefore(openings disk.Series, roster *protocol.Roster, before protocol.T
 		if at, err := timeOfOpening(openings, height); err != nil || at >= before {
 			continue
 		}
-		err := checkpointFormat.Load(openings.FS, openings.Path(height), func(state io.Reader) (err error) {
-			if _, err = verifySnapshot(openings, roster, height); err == nil {
+		err := checkpointFormat.Load(openings.FS, openings.Path(height), func(state io.Reader) error {
+			snapshot, err := verifySnapshot(openings, roster, height)
+			if err == nil {
 				l, err = ledger.Restore(roster.Charter, state)
+			}
+			if err == nil && l.OutcomeHash() != snapshot.Outcome.Hash(roster.Ledger) { // Its signers could otherwise have the audit skip days.
+				return errors.New("it is the state of another block than its signatures name")
 			}
 			return err
 		})

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,15 +67,17 @@ func TestTheAuditOfAPeriodReplaysLittleMoreThanItsOwnBlocks(t *testing.T) {
 }
 
 func TestAnAuditStartsFromNoFalseOpening(t *testing.T) {
-	otherState := func(s *story, states disk.Series) {
-		require.NoError(t, checkpointFormat.Save(states.FS, states.Path(21), func(w io.Writer) error { _, err := s.chapters[19].state.WriteTo(w); return err }))
+	putState := func(s *story, states disk.Series, at, of uint64) {
+		require.NoError(t, checkpointFormat.Save(states.FS, states.Path(at), func(w io.Writer) error { _, err := s.chapters[of-1].state.WriteTo(w); return err }))
 	}
+	otherState := func(s *story, states disk.Series) { putState(s, states, 21, 20) }
 	for why, c := range map[string]struct {
 		falsify     func(*story, *Store)
 		first, last string
 	}{
 		"it takes 2":               {func(s *story, store *Store) { s.sign(t, store, 21, 1) }, "2027-03-01", ""},
 		"not the one that the":     {func(s *story, store *Store) { otherState(s, openingsBeside(store.checkpoints)) }, "2027-03-01", ""},
+		"state of another block":   {func(s *story, store *Store) { putState(s, store.checkpoints, 7, 22); s.sign(t, store, 7, 2) }, "2027-02-01", "2027-02-28"},
 		"differs from the archive": {func(s *story, store *Store) { otherState(s, store.checkpoints); s.sign(t, store, 21, 4) }, "2027-02-01", "2027-02-28"},
 	} {
 		s, mem := slowStory(t)
@@ -87,9 +90,35 @@ func TestAnAuditStartsFromNoFalseOpening(t *testing.T) {
 	}
 }
 
+func TestTheAuditOfAPeriodDoesNotTakeDamageForTheArchivesEnd(t *testing.T) {
+	s, mem := slowStory(t)
+	volumes := disk.Series{FS: mem, Folder: folder + "/" + archiveFolder, Suffix: ".blocks"}
+	newest := fixture.Must(mem.OpenReadWrite(volumes.Path(slices.Max(fixture.Must(volumes.Heights()))), vfs.WriteCategoryUnspecified))
+	fixture.Must(newest.WriteAt([]byte("a bad sector"), 100))
+	require.NoError(t, newest.Close())
+	for _, last := range []string{"", "2027-12-31"} {
+		_, err := s.auditDays(t, mem, folder, "2027-02-01", last)
+		require.ErrorIs(t, err, disk.ErrDamaged)
+	}
+	_, err := s.auditDays(t, mem, folder, "", "2027-01-24")
+	require.NoError(t, err, "the damage is in another period")
+}
+
 func TestAnOpeningGoesWithTheBlocksThatItWasMadeFrom(t *testing.T) {
 	_, mem := slowStory(t)
 	require.NoError(t, mem.RemoveAll(folder+"/"+archiveFolder))
 	require.NoError(t, openOnly(mem, folder).Close())
 	require.Empty(t, fixture.Must(openingsBeside(checkpointsIn(mem, folder)).Heights()))
+}
+
+func TestAMoveFromBeforeAPeriodThatIsUndoneInItHidesNoOther(t *testing.T) {
+	var found Findings
+	for _, p := range []protocol.Posting{
+		{Kind: protocol.MovedByUndoing, To: 1, Amount: 70},
+		{Kind: protocol.MovedByOpening, Account: 2, Amount: 60},
+		{Kind: protocol.MovedByOpening, To: 3, Amount: 60},
+	} {
+		found.count(&p)
+	}
+	require.Equal(t, Findings{OpeningDebts: 60, OpeningCredits: 60}, found)
 }

@@ -26,6 +26,9 @@ const (
 	markEvery = 2 * time.Minute
 )
 
+// packing keeps the second ledger of a federation within a node's memory. One of 300,000 members is not worth the time.
+var packing = ledger.Packing{Above: 1 << 20, Open: 1 << 14}
+
 // ErrReindexing refuses what needs the index, while Reindex has work to do.
 var ErrReindexing = errors.New("the history index is being built again")
 
@@ -68,8 +71,8 @@ func (s *Store) Reindex(ctx context.Context, from Source) error {
 			return err
 		}
 	}
-	l, start, marked := ledger.New(from.Charter), time.Now(), time.Now()
-	resumed, err := s.loadNewest(indexedOf(s.checkpoints), s.History.Height(), restoreInto(&l, from.Charter))
+	l, start, marked := packing.New(from.Charter), time.Now(), time.Now()
+	resumed, err := s.loadNewest(indexedOf(s.checkpoints), s.History.Height(), restoreInto(&l, from.Charter, packing.Restore))
 	if err != nil {
 		return err
 	}
@@ -120,7 +123,7 @@ func (s *Store) markIndexed(l *ledger.Ledger) error {
 		return err
 	}
 	if err := checkpointFormat.Save(marks.FS, marks.Path(l.Height()), func(w io.Writer) error {
-		_, err := l.Snapshot().WriteTo(w)
+		_, err := l.WriteTo(w)
 		return err
 	}); err != nil {
 		return err

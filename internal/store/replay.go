@@ -35,7 +35,7 @@ type Source struct {
 // it waits for the gap to be filled.
 func (s *Store) Load(ctx context.Context, from Source) (*ledger.Ledger, error) {
 	l := ledger.New(from.Charter)
-	restored, err := s.LoadCheckpoint(restoreInto(&l, from.Charter))
+	restored, err := s.LoadCheckpoint(restoreInto(&l, from.Charter, ledger.Restore))
 	if err != nil {
 		return nil, err
 	}
@@ -63,9 +63,9 @@ func (s *Store) Load(ctx context.Context, from Source) (*ledger.Ledger, error) {
 }
 
 // restoreInto returns a reader of checkpoints, which replaces a ledger only if it succeeds.
-func restoreInto(l **ledger.Ledger, charter *protocol.Charter) func(io.Reader) error {
+func restoreInto(l **ledger.Ledger, charter *protocol.Charter, restore func(*protocol.Charter, io.Reader) (*ledger.Ledger, error)) func(io.Reader) error {
 	return func(state io.Reader) error {
-		saved, err := ledger.Restore(charter, state)
+		saved, err := restore(charter, state)
 		*l = cmp.Or(saved, *l)
 		return err
 	}

@@ -27,7 +27,11 @@ func (s *Store) Scrub(ctx context.Context, fetch Fetch) {
 		case height := <-s.archive.Damage():
 			_, err = s.archive.Check(height)
 		case <-ticker.C:
-			if next, err = s.archive.Check(next); next > s.Height() {
+			volume := s.archive.VolumeStart(next)
+			if next, err = s.archive.Check(next); err == nil { // A bad sector may read again.
+				s.unmended.Delete(volume)
+			}
+			if next > s.Height() {
 				next = 1
 			}
 		}
@@ -49,7 +53,18 @@ func (s *Store) Mend(ctx context.Context, err error, fetch Fetch) error {
 	case <-s.archive.Damage(): // Our own reading's report would have us try again without a pause.
 	default:
 	}
-	return s.archive.Mend(ctx, damage.Height, fetch)
+	volume := s.archive.VolumeStart(damage.Height)
+	s.unmended.Store(volume, nil)
+	if err = s.archive.Mend(ctx, damage.Height, fetch); err == nil {
+		s.unmended.Delete(volume)
+	}
+	return err
+}
+
+// IsDamaged reports whether the archive has damage that Mend has been told of since Open, and has yet to repair.
+func (s *Store) IsDamaged() (damaged bool) {
+	s.unmended.Range(func(_, _ any) bool { damaged = true; return false })
+	return damaged
 }
 
 // DamageMet counts the times that Mend has been needed. A disk that needs it often is dying.

@@ -120,7 +120,7 @@ func (s *Store) IsSigned(height uint64) bool {
 
 // KeepSignatures saves a verified snapshot beside its checkpoint, so that somebody who does not trust this node can start from that.
 func (s *Store) KeepSignatures(snapshot *protocol.Snapshot) error {
-	if err := keepOpening(s.checkpoints, snapshot); err != nil {
+	if err := keepOpening(openingsBeside(s.checkpoints), s.checkpoints.Path(snapshot.Outcome.Height), snapshot); err != nil {
 		s.log.Warn("cannot keep a snapshot for audits", "height", snapshot.Outcome.Height, "error", err)
 	}
 	return s.check(snapshotFormat.WriteFile(s.checkpoints.FS, signaturesOf(s.checkpoints).Path(snapshot.Outcome.Height), snapshot.Encode()))

@@ -60,6 +60,7 @@ type Store struct {
 	feed        feed
 	shelf       shelf
 	damageMet   atomic.Uint64
+	unmended    sync.Map // the first heights of the volumes that are known to be damaged
 	lock        io.Closer
 	log         *slog.Logger
 

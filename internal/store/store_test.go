@@ -58,6 +58,19 @@ func TestSpansEndAtACertificateAndNeverCrossAHandover(t *testing.T) {
 	}
 }
 
+func TestAnArchiveCountsAsDamagedUntilItIsMended(t *testing.T) {
+	s, mem := theStory(), vfs.NewMem()
+	require.NoError(t, s.run(mem, top, ignore))
+	require.NoError(t, mem.Remove(folder+"/archive/000000000001.blocks"))
+	store := openOnly(mem, folder)
+	defer store.Close()
+	_, damage := store.Block(1)
+	require.Error(t, store.Mend(t.Context(), damage, func(context.Context, uint64) ([][]byte, error) { return nil, errors.New("no peer has it") }))
+	require.True(t, store.IsDamaged())
+	require.NoError(t, store.Mend(t.Context(), damage, s.fetch))
+	require.False(t, store.IsDamaged())
+}
+
 func TestTheScrubberMendsWhatAReaderStumblesOn(t *testing.T) {
 	s, mem := theStory(), vfs.NewMem()
 	store, err := s.start(mem)
@@ -202,4 +215,26 @@ func TestAuditFailsALostHistoryThatEndsAtAHandover(t *testing.T) {
 		_, err = Audit(t.Context(), mem, folder, fixture.Must(s.Roster.Follow(s.handovers...)), s.Verifiers, Scope{})
 		require.NoError(t, err, "by its own handovers")
 	}
+}
+
+func TestACopyShowsItsProgressAndGoesOnWhereItStopped(t *testing.T) {
+	mem := vfs.NewMem()
+	require.NoError(t, theStory().run(mem, top, ignore))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var copied int64
+	watcher := &CopyWatcher{Progress: func(step string, done, total int64) {
+		if step == "Copying blocks" {
+			copied++
+			require.Equal(t, []int64{copied, top}, []int64{done, total})
+		}
+		if copied == top/2 {
+			stop()
+		}
+	}}
+	_, err := Copy(ctx, mem, folder, "/backup", watcher)
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = Copy(t.Context(), mem, folder, "/backup", watcher)
+	require.NoError(t, err)
+	require.EqualValues(t, top, copied)
 }

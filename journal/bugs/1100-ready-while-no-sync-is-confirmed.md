@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of 267, and runs with slow disks and a slow clock at ded9d1a5.
+Found by: the model that tested 267, and runs with slow disks and a slow clock at ded9d1a5.
 
 # 1100: A node said that it was ready while no sync was confirmed
 

@@ -1,6 +1,6 @@
 Status: open
 
-Found by: the author of the fix of 108.
+Found by: the model that wrote the fix of 108.
 
 # 140: a node on an old disk can vote twice if no honest peer in reach saw its votes
 

@@ -1,6 +1,6 @@
 Status: open
 
-Found by: the author of the fix of 113.
+Found by: the model that wrote the fix of 113.
 
 # 141: with five nodes up, a slow clock that is not behind the ledger lets no command in
 

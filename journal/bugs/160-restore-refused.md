@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 104.
+Found by: a model, as second reader of the fix of 104.
 
 # 160: `restore` refused a backup whose handovers were damaged
 

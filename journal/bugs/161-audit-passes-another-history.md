@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 110.
+Found by: a model, as second reader of the fix of 110.
 
 # 161: `audit --charter` passed a history that the auditor's handovers contradict
 

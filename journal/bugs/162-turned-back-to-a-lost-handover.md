@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 114.
+Found by: a model, as second reader of the fix of 114.
 
 # 162: Nodes that had left could turn a node back to a lost handover
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 126.
+Found by: a model, as second reader of the fix of 126.
 
 # 163: An emptied founder of a committee of one never came back
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 117.
+Found by: a model, as second reader of the fix of 117.
 
 # 170: a node could have itself invited back while it was being removed
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 117.
+Found by: a model, as second reader of the fix of 117.
 
 # 171: a recovery's offer went to any peer
 

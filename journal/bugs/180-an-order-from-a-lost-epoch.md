@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 380.
+Found by: a model, as second reader of the fix of 380.
 
 # 180: An order from a lost epoch falls on another member
 

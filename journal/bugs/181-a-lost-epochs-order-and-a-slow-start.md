@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 180.
+Found by: the model that wrote the fix of 180.
 
 # 181: An order from a lost epoch stays good if the time resumes slowly
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 180.
+Found by: a model, as second reader of the fix of 180.
 
 # 182: An order from a lost recovery stays good
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fixes of 206 and 207, by arithmetic.
+Found by: the model that wrote the fixes of 206 and 207, by arithmetic.
 
 # 220: a liar's requests for signatures can hold over 200 MiB
 

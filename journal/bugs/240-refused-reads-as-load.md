@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 206.
+Found by: a model, as second reader of the fix of 206.
 
 # 240: with two nodes down, one member's refused reads count as load
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 203.
+Found by: a model, as second reader of the fix of 203.
 
 # 241: one query takes a core for 16 s
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 242.
+Found by: a model, as second reader of the fix of 242.
 
 # 243: A long sync is closed for memory before a flood's uploads
 

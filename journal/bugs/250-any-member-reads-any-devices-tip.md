@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader who held the documents' promises against the code.
+Found by: a model that held the documents' promises against the code.
 
 # 250: Any member could learn how far any device's log was confirmed, and why it was barred
 

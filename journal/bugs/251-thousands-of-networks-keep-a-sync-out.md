@@ -1,6 +1,6 @@
 Status: open
 
-Found by: a reader who held the documents' promises against the code.
+Found by: a model that held the documents' promises against the code.
 
 # 251: An outsider with thousands of networks can hold every connection
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 268, at a487dbf7.
+Found by: the model that attacked the fix of 268, at a487dbf7.
 
 # 253: The console and the dashboard claimed more than they knew, when links were broken
 

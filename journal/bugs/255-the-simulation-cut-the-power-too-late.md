@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of a planted bug that the simulation had missed.
+Found by: a model, as second reader of a planted bug that the simulation had missed.
 
 # 255: The simulation could no longer see a confirmed block missing from the disks
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 274, at 37352486.
+Found by: the model that attacked the fix of 274, at 37352486.
 
 # 256: A part with no sum turned into a good payment once it was confirmed
 

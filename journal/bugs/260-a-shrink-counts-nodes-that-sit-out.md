@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the core, at c0794c05, and by the tester of the operator's tools, as 280.
+Found by: the model that tested the core, at c0794c05, and by the tester of the operator's tools, as 280.
 
 # 260: A committee that shrank was cleared while emptied nodes sat out, and stopped for good
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the core, at c0794c05.
+Found by: the model that tested the core, at c0794c05.
 
 # 261: A failed fsync of the index's folder ended the node with a panic
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the core, at c0794c05.
+Found by: the model that tested the core, at c0794c05.
 
 # 262: Several lost archive files were mended as one, in memory
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the core, at 820dc5dc.
+Found by: the model that tested the core, at 820dc5dc.
 
 # 265: While one node was silent, a restarted one never rejoined a busy committee
 

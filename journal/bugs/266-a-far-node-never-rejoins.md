@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the core, at 820dc5dc, and again by the tester who attacked the fix of 265, at fb436362.
+Found by: the model that tested the core, at 820dc5dc, and again by the model that attacked the fix of 265, at fb436362.
 
 # 266: A node that was 300 ms from the rest never rejoined a busy committee
 

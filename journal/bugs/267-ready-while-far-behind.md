@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 265, at fb436362. That fix caused it.
+Found by: the model that attacked the fix of 265, at fb436362. That fix caused it.
 
 # 267: A node said that it was ready while it was 300 blocks behind
 

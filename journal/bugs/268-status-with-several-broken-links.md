@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at 820dc5dc.
+Found by: the model that tested the operator's tools, at 820dc5dc.
 
 # 268: With several broken links, `status` said "1 to spare", and then "no quorum" while syncs succeeded
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at 820dc5dc.
+Found by: the model that tested the operator's tools, at 820dc5dc.
 
 # 269: With broken links and a node down, a sync could wait 15 to 30 s
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at c0794c05.
+Found by: the model that tested the clients, at c0794c05.
 
 # 270: The wallet said "nothing was done" of a payment that was saved
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at c0794c05.
+Found by: the model that tested the clients, at c0794c05.
 
 # 271: A customer could make the wallet's till call one payment good twice
 

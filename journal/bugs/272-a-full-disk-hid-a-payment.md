@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at c0794c05.
+Found by: the model that tested the clients, at c0794c05.
 
 # 272: On a full disk, the wallet made a payment and said "That did not work"
 

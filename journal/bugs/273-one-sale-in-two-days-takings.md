@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at c0794c05.
+Found by: the model that tested the clients, at c0794c05.
 
 # 273: One sale was in two days' takings, if its payer's clock was ahead
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at c0794c05.
+Found by: the model that tested the clients, at c0794c05.
 
 # 274: On a full disk, a till called 5.00 towards 50.00 a good payment
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 274, at 37352486.
+Found by: the model that attacked the fix of 274, at 37352486.
 
 # 276: On a full disk, the rest of a bill was called good though its first part was in doubt
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 270 to 274, at 37352486.
+Found by: the model that attacked the fixes of 270 to 274, at 37352486.
 
 # 278: An export with a hole in the middle looked whole
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at c0794c05.
+Found by: the model that tested the operator's tools, at c0794c05.
 
 # 281: A node that was restored where `init` had run took itself for a new one
 

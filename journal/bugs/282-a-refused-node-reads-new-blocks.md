@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at c0794c05.
+Found by: the model that tested the operator's tools, at c0794c05.
 
 # 282: A node whose change was refused and withdrawn went on reading every new block
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at c0794c05.
+Found by: the model that tested the operator's tools, at c0794c05.
 
 # 283: The console said "nothing is lost" of nodes that had stopped on proof of a loss
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at c0794c05.
+Found by: the model that tested the operator's tools, at c0794c05.
 
 # 284: After an accepted loss, a draft made once every node was `ready` could be void from the start
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader of the wallet, and then shown in a test.
+Found by: a model that read the wallet, and then shown in a test.
 
 # 285: A wallet that a loss had dropped could use up an invitation, and never show the new sheet
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader of `restore`, and then shown in a test.
+Found by: a model that read `restore`, and then shown in a test.
 
 # 286: A `restore` that stopped at a damaged old block copied no certificates
 

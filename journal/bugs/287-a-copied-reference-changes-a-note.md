@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader of the wallet, and then shown in a test.
+Found by: a model that read the wallet, and then shown in a test.
 
 # 287: Paying a request could change the note of another payment
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader of `recover`, and then shown in a test.
+Found by: a model that read `recover`, and then shown in a test.
 
 # 288: An emptied node blamed a good order's signatures
 

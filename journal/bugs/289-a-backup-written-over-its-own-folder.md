@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader of the device's folder, and then shown with the real programs.
+Found by: a model that read the device's folder, and then shown with the real programs.
 
 # 289: A device does not notice a backup that is written over its own folder
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of every promise, at c0794c05.
+Found by: the model that tested every promise, at c0794c05.
 
 # 290: One liar kept a receipt unpaid with an old verdict
 

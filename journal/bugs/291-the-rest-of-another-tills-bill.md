@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at 820dc5dc.
+Found by: the model that tested the clients, at 820dc5dc.
 
 # 291: One payment was called good at two tills, through "Ask for the rest"
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at 820dc5dc.
+Found by: the model that tested the clients, at 820dc5dc.
 
 # 292: A busy till overlooked a bill's earlier payment
 

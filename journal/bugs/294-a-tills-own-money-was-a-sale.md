@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at 820dc5dc.
+Found by: the model that tested the clients, at 820dc5dc.
 
 # 294: A payment from a till's own account counted as a sale
 

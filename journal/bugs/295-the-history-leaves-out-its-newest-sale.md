@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at 820dc5dc.
+Found by: the model that tested the clients, at 820dc5dc.
 
 # 295: The history left out its newest sale
 

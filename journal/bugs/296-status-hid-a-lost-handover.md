@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at 820dc5dc.
+Found by: the model that tested the operator's tools, at 820dc5dc.
 
 # 296: `status` and the runbook's check hid a lost handover from a steward who had seen it
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at 820dc5dc.
+Found by: the model that tested the clients, at 820dc5dc.
 
 # 298: In a rush, "Up to date" stood beside takings and an export that lacked sales
 

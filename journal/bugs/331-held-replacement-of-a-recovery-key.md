@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 302, who recorded what it left.
+Found by: the model that wrote the fix of 302, which recorded what it left.
 
 # 331: The stewards' held-back replacement of a recovery key undoes the member's own
 

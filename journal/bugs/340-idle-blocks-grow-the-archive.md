@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 202.
+Found by: the model that wrote the fix of 202.
 
 # 340: Blocks that change nothing grow the archive faster than planned
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 181 and 182.
+Found by: the model that wrote the fix of 181 and 182.
 
 # 343: An order from lost blocks stays good if the same recovery is made twice, and the time is held back
 

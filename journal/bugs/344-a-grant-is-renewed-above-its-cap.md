@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader who held the documents' promises against the code, as a part of 355.
+Found by: a model that held the documents' promises against the code, as a part of 355.
 
 # 344: A grant is renewed above its cap
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 181 and 182, as a part of 343.
+Found by: the model that wrote the fix of 181 and 182, as a part of 343.
 
 # 345: A draft that was made with no network stays good if the same recovery is made twice
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 344.
+Found by: a model, as second reader of the fix of 344.
 
 # 346: A sync that cuts a grant, and then fails, says that the device has nothing
 

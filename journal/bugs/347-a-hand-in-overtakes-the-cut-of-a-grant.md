@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 344.
+Found by: a model, as second reader of the fix of 344.
 
 # 347: An honest device is not renewed if a hand-in overtakes the cut of its grant
 

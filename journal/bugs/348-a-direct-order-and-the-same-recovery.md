@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 345.
+Found by: a model, as second reader of the fix of 345.
 
 # 348: A direct order that names a lost block with the handover's time stays good
 

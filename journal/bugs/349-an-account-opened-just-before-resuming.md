@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 348.
+Found by: a model, as second reader of the fix of 348.
 
 # 349: A lost direct order fell on an account that was opened just before the ledger resumed
 

@@ -1,6 +1,6 @@
 Status: open
 
-Found by: a reader who held the documents' promises against the code.
+Found by: a model that held the documents' promises against the code.
 
 # 355: A cap does not hold a grant from before it was set
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 301.
+Found by: a model, as second reader of the fix of 301.
 
 # 360: A steward signs a postdated order, which later undoes newer ones
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 413.
+Found by: a model, as second reader of the fix of 413.
 
 # 361: Deleting the file `lock` lets two commands use one device
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 318.
+Found by: a model, as second reader of the fix of 318.
 
 # 362: One long name hides an order's other columns
 

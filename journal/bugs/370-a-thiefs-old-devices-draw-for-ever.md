@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 309.
+Found by: a model, as second reader of the fix of 309.
 
 # 370: A thief's old devices draw on the account for ever
 

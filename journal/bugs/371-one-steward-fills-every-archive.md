@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 202.
+Found by: a model, as second reader of the fix of 202.
 
 # 371: One steward fills every archive
 

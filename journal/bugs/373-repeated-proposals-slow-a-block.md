@@ -4,7 +4,7 @@ Found by: `TestLong_OneStewardCannotStallABlock`, under the race detector.
 
 # 373: One steward's repeated proposals slow a block
 
-**How it showed.** `TestLong_OneStewardCannotStallABlock` failed under the race detector, in three runs of three on a busy machine: 2.5 to 3.1 seconds, against its limit of 2. It passed there before this round's changes.
+**How it showed.** `TestLong_OneStewardCannotStallABlock` failed under the race detector, in three runs of three on a busy machine: 2.5 to 3.1 seconds, against its limit of 2. It had passed there before.
 
 **Cause.** Each `propose` now asked whether its order was superseded, which looks up every account in a list of limits.
 

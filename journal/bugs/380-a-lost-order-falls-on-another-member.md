@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 303.
+Found by: a model, as second reader of the fix of 303.
 
 # 380: An order from before an accepted loss falls on another member
 

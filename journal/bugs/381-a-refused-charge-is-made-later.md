@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 304.
+Found by: a model, as second reader of the fix of 304.
 
 # 381: A month's charge that was refused is made by an earlier try
 

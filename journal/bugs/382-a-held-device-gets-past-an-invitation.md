@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 303.
+Found by: a model, as second reader of the fix of 303.
 
 # 382: A held-back `add_device` gets past a later invitation
 

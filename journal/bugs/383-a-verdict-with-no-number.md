@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 302.
+Found by: a model, as second reader of the fix of 302.
 
 # 383: One steward can archive a verdict that has no number
 

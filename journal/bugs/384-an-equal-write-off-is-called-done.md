@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 305.
+Found by: a model, as second reader of the fix of 305.
 
 # 384: A second, equal write-off is called done, and a corrected one leaves the mistake good
 

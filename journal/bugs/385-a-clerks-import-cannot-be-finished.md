@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 304.
+Found by: a model, as second reader of the fix of 304.
 
 # 385: A clerk who is appointed for the rest of an import cannot finish it
 

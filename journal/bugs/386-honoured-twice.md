@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 305.
+Found by: a model, as second reader of the fix of 305.
 
 # 386: `device honour` can count twice
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 461.
+Found by: a model, as second reader of the fix of 461.
 
 # 390: A cheat could show a new phone an old payment under a later grant
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 390.
+Found by: a model, as second reader of the fix of 390.
 
 # 393: A new phone reported an old payment as new, if it was shown under a forged grant
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 390.
+Found by: a model, as second reader of the fix of 390.
 
 # 394: After a late answer from the last committee, an honest receipt was doubted
 

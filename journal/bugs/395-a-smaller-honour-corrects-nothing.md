@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 386.
+Found by: a model, as second reader of the fix of 386.
 
 # 395: A smaller order to honour is accepted, and corrects nothing
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader, by reading.
+Found by: a model, by reading.
 
 # 397: `proof` could show the two entries of a fork as the same
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fixes of 401, 403 and 408.
+Found by: the model that wrote the fixes of 401, 403 and 408.
 
 # 435: A device that was reported lost, and has not heard, still acts as the account's oldest
 

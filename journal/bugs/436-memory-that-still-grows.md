@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 407, as what it left.
+Found by: the model that wrote the fix of 407, as what it left.
 
 # 436: A few things on a busy till still took memory that grew with its history
 
@@ -12,7 +12,7 @@ Found by: the author of the fix of 407, as what it left.
 **Cause.** A part's receipt may be the only record of what the till asked for, and a note is kept nowhere else. So neither could be dropped, and there was no durable place for them but a list that is read whole.
 
 **Fix.** A `device.Table` is a durable map whose lists split at 128 KiB, and are read one at a time. Notes and dates are in two, and the wallet looks up only those of the lines in hand.
-A part's receipt moves to a third, on [the shelf](../../docs/device.md#the-shelf), when any other would be forgotten. It leaves the record only after the table has it, and is read again for its own bill.
+A part's receipt moves to a third, on the shelf, when any other would be forgotten. It leaves the record only after the table has it, and is read again for its own bill.
 One that moved before an accepted loss counts as pending, unless the history has it.
 
 **Tests.** `TestATillDoesNotKeepThePartsOfAPaidBillForGood`, `TestATillThatDiesWhileItShelvesAPartStillKnowsWhatItAskedFor`, `TestAPartStaysInTheRecordUntilTheShelfHasIt`, `TestAfterALossAPartOnTheShelfIsPaidOnlyIfTheHistoryHasIt`,

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 410.
+Found by: a model, as second reader of the fix of 410.
 
 # 460: With one receipt waiting, a faked rush still kept a till from hearing of a bar
 

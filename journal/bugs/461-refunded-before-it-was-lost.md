@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 403.
+Found by: a model, as second reader of the fix of 403.
 
 # 461: A new phone refunded what the old one had refunded before it was lost
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 401.
+Found by: a model, as second reader of the fix of 401.
 
 # 462: A sync beside a payment could have it refused as `history_lacks`
 

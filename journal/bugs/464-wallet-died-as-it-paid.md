@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 402.
+Found by: a model, as second reader of the fix of 402.
 
 # 464: A wallet whose program died as it paid said that the payment had not worked
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader who held the documents' promises against the code.
+Found by: a model that held the documents' promises against the code.
 
 # 475: A payee could not settle a receipt that was over 500 entries past its grant
 

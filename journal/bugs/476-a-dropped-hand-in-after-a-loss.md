@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 463, by reading; a reader who held the documents' promises against the code then showed it.
+Found by: a model, as second reader of the fix of 463, by reading; a model that held the documents' promises against the code then showed it.
 
 # 476: After an accepted loss, a receipt whose hand-in was dropped waited for its payer
 
@@ -9,7 +9,7 @@ The older one stayed pending, and its message said that handing it in would sett
 
 **Cause.** The fix of [463](463-kept-hand-ins-fill-memory.md) kept only the newest 32 MiB of the hand-ins of paid receipts, which is some 70,000 sales. The message was the same for every pending receipt.
 
-**Fix.** That bound is gone. Once the hand-ins of paid receipts come to 256 KiB, they move to a page of [the shelf](../../docs/device.md#the-shelf), and each receipt keeps only its page's number.
+**Fix.** That bound is gone. Once the hand-ins of paid receipts come to 256 KiB, they move to a page of the shelf, and each receipt keeps only its page's number.
 The page is durable before the record names it, and is written over only when no receipt does. The history's pages were not used, since a member may delete those, and a loss starts them afresh.
 After a loss, the hand-ins are fetched one at a time, for each batch. A receipt whose page is damaged or gone says that it needs its payer, in `payments` and in the wallet, and the page is tried again at each sync.
 Any other receipt that is pending after a loss no longer promises that handing it in is enough, since its payer's earlier entries may be lost too.

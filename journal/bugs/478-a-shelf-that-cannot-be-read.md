@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 436.
+Found by: a model, as second reader of the fix of 436.
 
 # 478: A till that could not read its shelf hid what was owed, and did not say so
 

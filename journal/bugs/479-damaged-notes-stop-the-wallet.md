@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 436.
+Found by: a model, as second reader of the fix of 436.
 
 # 479: A damaged list of notes or dates stopped the whole wallet
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 476.
+Found by: a model, as second reader of the fix of 476.
 
 # 480: A page that did not fit took the last of the disk
 

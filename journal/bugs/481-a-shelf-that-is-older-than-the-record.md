@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 478.
+Found by: a model, as second reader of the fix of 478.
 
 # 481: A shelf that was put back from a backup hid what was owed
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 475.
+Found by: a model, as second reader of the fix of 475.
 
 # 487: A till kept a forged receipt's stretches for good
 

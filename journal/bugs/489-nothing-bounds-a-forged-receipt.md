@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 487.
+Found by: a model, as second reader of the fix of 487.
 
 # 489: Nothing bounded a forged receipt that a till read and kept
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 488.
+Found by: the model that wrote the fix of 488.
 
 # 490: A short receipt that was called good waited for ever if the one before it was refused
 

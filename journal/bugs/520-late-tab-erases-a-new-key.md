@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 502.
+Found by: a model, as second reader of the fix of 502.
 
 # 520: A tab that finished joining late erased a new recovery key
 

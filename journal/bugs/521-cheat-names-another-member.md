@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 512.
+Found by: a model, as second reader of the fix of 512.
 
 # 521: A cheat could have another member named for her cheating
 

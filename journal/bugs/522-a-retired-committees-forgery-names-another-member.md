@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 521, by reading; a reader who held the documents' promises against the code then showed it.
+Found by: a model, as second reader of the fix of 521, by reading; a model that held the documents' promises against the code then showed it.
 
 # 522: A grant forged with a retired committee's keys got another member named for a fork
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 522.
+Found by: a model, as second reader of the fix of 522.
 
 # 523: A retired committee's keys could rename any account at a till
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 523.
+Found by: a model, as second reader of the fix of 523.
 
 # 524: A repeated answer saved the name from a retired committee's grant
 

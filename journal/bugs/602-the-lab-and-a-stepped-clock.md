@@ -15,7 +15,7 @@ from those. It allows a grant to end sooner or later by just the size of the jum
 **Tests.** `TestAJumpOfTheMachinesDateBreaksNoPromiseAndHidesNone` and `TestAGrantEndsAsMuchSoonerAsTheMachinesDateHasJumped` in `lab/check`;
 `TestAJumpOfTheMachinesDateIsInEveryTraceBeforeItsNextEvent` in `lab/record`. The first fails with the old `receipts.go`.
 
-We also ran the lab on 40 accounts, in [a build whose date can be set](../../checks/protocol/clocks.py), and moved the date of all its processes after 8 s:
+We also ran the lab on 40 accounts, in [a build whose date can be set](../../checks/builds.py), and moved the date of all its processes after 8 s:
 
 | Jump | Before | After |
 |---|---|---|

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 616.
+Found by: a model, as second reader of the fix of 616.
 
 # 617: `device join` can tell a device that was added that there is no such device
 

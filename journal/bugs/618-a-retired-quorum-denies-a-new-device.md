@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 616.
+Found by: a model, as second reader of the fix of 616.
 
 # 618: Nodes that have missed a handover can have a real receipt refused
 

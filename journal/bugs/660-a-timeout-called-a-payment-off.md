@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 640.
+Found by: a model, as second reader of the fix of 640.
 
 # 660: The wallet took a fetch that timed out for a payment that was called off
 

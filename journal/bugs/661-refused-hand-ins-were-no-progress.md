@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 640.
+Found by: a model, as second reader of the fix of 640.
 
 # 661: A sync timed out while the committee was answering its hand-ins with refusals
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 640.
+Found by: a model, as second reader of the fix of 640.
 
 # 662: After a loss, one receipt that was made during a sync sent all the later ones singly
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 641.
+Found by: a model, as second reader of the fix of 641.
 
 # 663: With some nodes silent, most orders were still not sent within a short timeout
 

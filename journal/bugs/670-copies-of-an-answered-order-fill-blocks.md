@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 652.
+Found by: a model, as second reader of the fix of 652.
 
 # 670: A stranger's copies of an answered order fill a slow committee's blocks
 

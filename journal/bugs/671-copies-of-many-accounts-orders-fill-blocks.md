@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 670.
+Found by: a model, as second reader of the fix of 670.
 
 # 671: Copies of many accounts' answered orders fill a slow committee's blocks
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 670.
+Found by: a model, as second reader of the fix of 670.
 
 # 672: On a slow committee, a crowd in the line keeps a lost answer back
 

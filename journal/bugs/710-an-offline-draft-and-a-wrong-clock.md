@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 343.
+Found by: the model that wrote the fix of 343.
 
 # 710: A draft with no network can fall on a number that is given again before its date
 

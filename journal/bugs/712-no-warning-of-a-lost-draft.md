@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 182.
+Found by: a model, as second reader of the fix of 182.
 
 # 712: The console gives no warning of a draft from lost blocks
 

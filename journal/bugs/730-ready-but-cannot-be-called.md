@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the core, at a0af2978.
+Found by: the model that tested the core, at a0af2978.
 
 # 730: a node that its peers could not call said `ready`, and answered nobody
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the core, at a0af2978.
+Found by: the model that tested the core, at a0af2978.
 
 # 731: with a damaged index, a node neither voted nor took syncs until it had replayed the whole archive
 

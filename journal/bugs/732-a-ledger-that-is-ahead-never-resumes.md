@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the core, at a0af2978.
+Found by: the model that tested the core, at a0af2978.
 
 # 732: while the ledger's time was ahead, an outage of over a minute could stop it for days
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the core, at a0af2978.
+Found by: the model that tested the core, at a0af2978.
 
 # 733: a lost archive file was mended at five blocks a second
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 753.
+Found by: the model that attacked the fix of 753.
 
 # 734: `restore` was still silent if the backup's newest file was cut short or missing
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 730, at a2a25480.
+Found by: the model that attacked the fix of 730, at a2a25480.
 
 # 735: a node behind a new firewall rule said `ready`, and answered no co-signed read
 

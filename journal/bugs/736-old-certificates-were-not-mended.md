@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of the node, from a lead of the core's tester.
+Found by: the model that attacked the fixes of the node, from a lead of the core's tester.
 
 # 736: two kinds of damage to an old file of certificates were never mended
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at a0af2978.
+Found by: the model that tested the clients, at a0af2978.
 
 # 740: `device add` said that it was done, when an earlier try had done something else
 

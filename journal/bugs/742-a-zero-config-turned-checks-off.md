@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at a0af2978.
+Found by: the model that tested the clients, at a0af2978.
 
 # 742: A Go client that followed the documents paid a request twice, and never heard of a bounce
 

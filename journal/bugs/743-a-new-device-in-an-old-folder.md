@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at a0af2978.
+Found by: the model that tested the clients, at a0af2978.
 
 # 743: a till that was made in its predecessor's folder refunded a sale a second time
 

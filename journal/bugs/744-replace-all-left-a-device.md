@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at a0af2978.
+Found by: the model that tested the clients, at a0af2978.
 
 # 744: `device add --replace all` exited 0, and left a device in use
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, at a0af2978.
+Found by: the model that tested the clients, at a0af2978.
 
 # 745: a device that `statement` had shown a payment was then shown a balance without it
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 741 and 743.
+Found by: the model that attacked the fixes of 741 and 743.
 
 # 747: a till acted on whatever copy of a turn its history held
 

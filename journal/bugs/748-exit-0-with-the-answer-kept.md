@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 880.
+Found by: the model that attacked the fix of 880.
 
 # 748: after one failed write, the next equal `pay` exited 0 and paid nothing
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 742.
+Found by: the model that attacked the fix of 742.
 
 # 749: a Go client that gave `Refresh` no options never filled its history
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at a0af2978.
+Found by: the model that tested the operator's tools, at a0af2978.
 
 # 750: A plain recovery, drafted one handover behind, forked the ledger
 

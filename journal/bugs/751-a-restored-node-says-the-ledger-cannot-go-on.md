@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at a0af2978.
+Found by: the model that tested the operator's tools, at a0af2978.
 
 # 751: A node that replayed its own archive showed height 0, and logged "the ledger cannot go on"
 

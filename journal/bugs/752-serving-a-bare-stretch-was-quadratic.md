@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at a0af2978.
+Found by: the model that tested the operator's tools, at a0af2978.
 
 # 752: after an accepted loss, fetching the archive cost its peers the square of its size
 

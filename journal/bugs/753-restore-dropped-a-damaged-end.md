@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the operator's tools, at a0af2978.
+Found by: the model that tested the operator's tools, at a0af2978.
 
 # 753: `restore` dropped a backup's damaged end in silence, and `audit` blamed a running node
 

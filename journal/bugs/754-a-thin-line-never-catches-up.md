@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a tester of the operator's tools, with real programs. The case of a recovery's offers was found by reading, during the fix.
+Found by: a model that tested the operator's tools, with real programs. The case of a recovery's offers was found by reading, during the fix.
 
 # 754: Catching up over a thin line never ended
 

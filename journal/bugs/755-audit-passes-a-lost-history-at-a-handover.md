@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a tester of the operator's tools, by reading.
+Found by: a model that tested the operator's tools, by reading.
 
 # 755: `audit` passed a lost history that ended at a handover
 

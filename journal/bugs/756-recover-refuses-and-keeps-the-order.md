@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a tester of the operator's tools, by reading.
+Found by: a model that tested the operator's tools, by reading.
 
 # 756: `recover` seemed to refuse an order that it kept
 

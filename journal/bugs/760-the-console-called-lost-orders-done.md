@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the wallet and the console, at a0af2978.
+Found by: the model that tested the wallet and the console, at a0af2978.
 
 # 760: after an accepted loss the console said "Carried out" of orders that were lost
 

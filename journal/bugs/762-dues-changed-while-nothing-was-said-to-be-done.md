@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the wallet and the console, at a0af2978.
+Found by: the model that tested the wallet and the console, at a0af2978.
 
 # 762: an order changed every member's dues, and its steward was told that it did nothing
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the wallet and the console, at a0af2978.
+Found by: the model that tested the wallet and the console, at a0af2978.
 
 # 765: The till called one bill "Paid in full" again and again
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the wallet and the console, at a0af2978.
+Found by: the model that tested the wallet and the console, at a0af2978.
 
 # 766: A device that was lost in an accepted loss went on paying
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 760 and 764.
+Found by: the model that attacked the fixes of 760 and 764.
 
 # 767: after an accepted loss the clerk was again offered to erase a steward's invitations
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 763.
+Found by: the model that attacked the fix of 763.
 
 # 768: an import that an accepted loss had taken was run again with no check of its names
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 763.
+Found by: the model that attacked the fix of 763.
 
 # 769: members who brought their own recovery keys still got second accounts
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 764.
+Found by: the model that attacked the fix of 764.
 
 # 773: the clerk could still erase a steward's invitation, if the answer to its proposal was lost
 

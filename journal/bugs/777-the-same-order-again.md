@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 750, at a2a25480.
+Found by: the model that attacked the fix of 750, at a2a25480.
 
 # 777: The same order to recover, given again at a later disaster, forked the ledger
 

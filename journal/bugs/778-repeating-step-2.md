@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 750, at a2a25480.
+Found by: the model that attacked the fix of 750, at a2a25480.
 
 # 778: Repeating step 2 of a finished recovery stopped a working committee
 

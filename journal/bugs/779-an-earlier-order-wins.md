@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 750, at a2a25480.
+Found by: the model that attacked the fix of 750, at a2a25480.
 
 # 779: The runbook's second order could end in a stopped committee
 

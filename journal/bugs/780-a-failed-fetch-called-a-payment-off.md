@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 660.
+Found by: a model, as second reader of the fix of 660.
 
 # 780: A fetch that lost its signal, or timed out on the command line, called a payment off
 

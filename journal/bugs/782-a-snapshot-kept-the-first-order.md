@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 777 to 779.
+Found by: the model that attacked the fixes of 777 to 779.
 
 # 782: a snapshot kept an earlier disaster's order alive, and a stale draft forked the ledger again
 

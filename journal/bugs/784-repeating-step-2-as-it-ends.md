@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 777 to 779.
+Found by: the model that attacked the fixes of 777 to 779.
 
 # 784: repeating `recover --restored` just as the recovery ended made a running node sit out
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 731.
+Found by: the model that attacked the fix of 731.
 
 # 786: a rolling restart by the runbook could leave no node with an index
 

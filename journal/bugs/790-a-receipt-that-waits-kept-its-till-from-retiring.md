@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 490.
+Found by: a model, as second reader of the fix of 490.
 
 # 790: A receipt that waited for ever kept its till from retiring
 

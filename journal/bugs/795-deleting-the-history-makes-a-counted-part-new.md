@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 761, 765 and 766, at 3ab39872.
+Found by: the model that attacked the fixes of 761, 765 and 766, at 3ab39872.
 
 # 795: Deleting the history let a counted part buy goods again
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 761, 765 and 766, at 3ab39872.
+Found by: the model that attacked the fixes of 761, 765 and 766, at 3ab39872.
 
 # 799: The first receipt that brought a till news of an accepted loss was called forged
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 721.
+Found by: a model, as second reader of the fix of 721.
 
 # 800: A forged name that a wallet had saved outlasted its committee, and hid the true one
 

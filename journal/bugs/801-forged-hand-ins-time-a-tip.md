@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 722.
+Found by: a model, as second reader of the fix of 722.
 
 # 801: Anyone who had had one receipt could find its device's tip by timing forged hand-ins
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 768 and 769.
+Found by: the model that attacked the fixes of 768 and 769.
 
 # 805: an import that had been sent, and had done nothing, still passed for carried out
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 747.
+Found by: the model that attacked the fix of 747.
 
 # 806: beside its predecessor's history, a new till paid a request again
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 734, 748, 767 and 887.
+Found by: the model that attacked the fixes of 734, 748, 767 and 887.
 
 # 807: four small things that other fixes left
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 343.
+Found by: a model, as second reader of the fix of 343.
 
 # 810: A signer was not shown that an order is exempt from the roll
 

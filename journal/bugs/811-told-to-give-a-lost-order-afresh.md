@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 712.
+Found by: a model, as second reader of the fix of 712.
 
 # 811: A steward was still told to give a lost order afresh, with no warning
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 794 to 799 and 802, at bd2053e6.
+Found by: the model that attacked the fixes of 794 to 799 and 802, at bd2053e6.
 
 # 817: After an accepted loss, a new payment was taken for one that had been counted
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 794 to 799 and 802, at bd2053e6.
+Found by: the model that attacked the fixes of 794 to 799 and 802, at bd2053e6.
 
 # 818: Three small faults on a device that an accepted loss had dropped
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 672.
+Found by: a model, as second reader of the fix of 672.
 
 # 820: New stewards believe a refusal from before they took office, and the order then takes effect
 

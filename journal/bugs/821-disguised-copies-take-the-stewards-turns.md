@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 672.
+Found by: a model, as second reader of the fix of 672.
 
 # 821: Anyone's orders, with a stranger's signature, take the stewards' turns
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 672.
+Found by: a model, as second reader of the fix of 672.
 
 # 822: A recall is given up at once if its first caller waited long
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 790.
+Found by: a model, as second reader of the fix of 790.
 
 # 830: A wallet that was removed anyway hid what it was owed, and never handed it in again
 

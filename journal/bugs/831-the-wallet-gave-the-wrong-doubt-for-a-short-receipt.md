@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 490.
+Found by: a model, as second reader of the fix of 490.
 
 # 831: The wallet gave a seller the wrong doubt for a receipt without its stretches
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 631.
+Found by: a model, as second reader of the fix of 631.
 
 # 832: The lab's check cut the skew from a slow clock's grant
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 735, 755 and 806.
+Found by: the model that attacked the fixes of 735, 755 and 806.
 
 # 833: a sync with no signal erased another device's history, and a request was paid again
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 735, 755 and 806.
+Found by: the model that attacked the fixes of 735, 755 and 806.
 
 # 834: `audit` passed a lost history that ran past a known handover
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, as a lead.
+Found by: the model that tested the clients, as a lead.
 
 # 841: with its history deleted, a device paid a request again if a clock was wrong or the request had no date
 

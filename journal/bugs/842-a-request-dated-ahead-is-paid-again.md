@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the developer who followed the lead of [841](841-a-lost-history-and-a-wrong-date.md).
+Found by: the model that followed the lead of [841](841-a-lost-history-and-a-wrong-date.md).
 
 # 842: a request that was dated ahead was paid again, with the history whole
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the clients, as a lead.
+Found by: the model that tested the clients, as a lead.
 
 # 844: the bill of a standing request named no till
 

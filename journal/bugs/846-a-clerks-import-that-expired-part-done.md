@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the wallet and the console, as a lead.
+Found by: the model that tested the wallet and the console, as a lead.
 
 # 846: a clerk's import that expired part done gave members second accounts
 

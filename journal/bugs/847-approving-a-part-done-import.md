@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 841 to 846.
+Found by: the model that attacked the fixes of 841 to 846.
 
 # 847: `order approve` of a part-done import missed a namesake, or reported 400 false ones
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 841 to 846.
+Found by: the model that attacked the fixes of 841 to 846.
 
 # 849: small things that the fixes of 843, 845 and 846 left
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 340.
+Found by: a model, as second reader of the fix of 340.
 
 # 850: With short grants, the pause between blocks stops confirmation for good
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 849.
+Found by: the model that attacked the fix of 849.
 
 # 851: a reference that looked like one that was paid, was paid again
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader of the changes to the documents.
+Found by: a model that read the changes to the documents.
 
 # 852: a repeated order for dues still set the rates
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader of the console; then shown by a test.
+Found by: a model that read the console; then shown by a test.
 
 # 854: the console did not draft again an import that the inbox had dropped
 

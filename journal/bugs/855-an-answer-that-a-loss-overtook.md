@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader of the client; then shown by tests.
+Found by: a model that read the client; then shown by tests.
 
 # 855: an answer from before a loss was kept as if it came after
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 851 to 854, at 306e4c0f.
+Found by: the model that attacked the fixes of 851 to 854, at 306e4c0f.
 
 # 859: a repeat of the dues voids a correction that waits
 

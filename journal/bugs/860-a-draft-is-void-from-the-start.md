@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 343.
+Found by: a model, as second reader of the fix of 343.
 
 # 860: A draft for an account that had just been opened could be void from the start
 

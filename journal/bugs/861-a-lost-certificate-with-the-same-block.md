@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 343.
+Found by: a model, as second reader of the fix of 343.
 
 # 861: A certificate from a lost history passed for this one's, if its own block was the same
 

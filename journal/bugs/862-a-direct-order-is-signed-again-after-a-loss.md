@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 343.
+Found by: a model, as second reader of the fix of 343.
 
 # 862: A direct order that waited while blocks were lost was signed again for another member
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 810.
+Found by: a model, as second reader of the fix of 810.
 
 # 863: A signer could be shown too early a date for an offline draft
 

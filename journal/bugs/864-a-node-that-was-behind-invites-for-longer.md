@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 282, at 306e4c0f.
+Found by: the model that attacked the fix of 282, at 306e4c0f.
 
 # 864: A node that was behind let a refused node read for as much longer
 

@@ -14,4 +14,4 @@ Found by: a short run of the check from outside, seed 85204, which missed one of
 
 **Cost.** None. The system did not change.
 
-**Tester.** Someone who wrote none of the change read it, and found that the old check was itself wrong, and that the new one is at least as strict: the two rules agreed in all 25,872 small cases of a history in order, and a history out of order is now a breach of its own. `TestARunThatIsMovedOutOfOrderIsNoticed`'s script fails with the old checker and passes with the new, and no limit, timing, workload or seed was changed. The doctoring now picks its run more narrowly, so a record with no such run would report it as not tried, and not as missed.
+**Tester.** A model that wrote none of the change read it, and found that the old check was itself wrong, and that the new one is at least as strict: the two rules agreed in all 25,872 small cases of a history in order, and a history out of order is now a breach of its own. `TestARunThatIsMovedOutOfOrderIsNoticed`'s script fails with the old checker and passes with the new, and no limit, timing, workload or seed was changed. The doctoring now picks its run more narrowly, so a record with no such run would report it as not tried, and not as missed.

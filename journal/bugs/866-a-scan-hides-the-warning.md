@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 995, at 91000a07.
+Found by: the model that attacked the fix of 995, at 91000a07.
 
 # 866: Two tabs could each call one sale good, if one was checking a code at that instant
 

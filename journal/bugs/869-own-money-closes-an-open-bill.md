@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 866, 291 and 294, at 62f222b1.
+Found by: the model that attacked the fixes of 866, 291 and 294, at 62f222b1.
 
 # 869: The till's own payment cleared what was still owed
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 820.
+Found by: a model, as second reader of the fix of 820.
 
 # 870: New stewards take a single key's success for their own
 

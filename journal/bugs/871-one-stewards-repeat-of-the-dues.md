@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 820.
+Found by: a model, as second reader of the fix of 820.
 
 # 871: The stewards are told that the dues are as they asked, and an earlier order then changes them
 

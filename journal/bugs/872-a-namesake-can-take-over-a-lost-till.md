@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 816. A tester repeated both cases on the real programs at 30191e66.
+Found by: the model that wrote the fix of 816. A tester repeated both cases on the real programs at 30191e66.
 
 # 872: A newcomer with a lost member's very name could take over her till
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 905, at 595eb454.
+Found by: the model that attacked the fix of 905, at 595eb454.
 
 # 873: A phone that was moved or replaced after a loss could never pay what it had paid from a lost grant
 

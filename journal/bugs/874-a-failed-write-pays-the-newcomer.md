@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 897, at 595eb454.
+Found by: the model that attacked the fix of 897, at 595eb454.
 
 # 874: One failed write let a dropped till hand its sales to the newcomer
 

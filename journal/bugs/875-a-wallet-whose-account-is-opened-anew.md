@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 872, who recorded it as a cost.
+Found by: the model that wrote the fix of 872, which recorded it as a cost.
 
 # 875: A wallet whose lost account was opened anew stayed stopped
 

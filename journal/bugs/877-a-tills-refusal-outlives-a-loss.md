@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7.
+Found by: the model that attacked the undoing of 994's fix, at 5ceb95e7.
 
 # 877: A till's refusal outlives the accepted loss that undoes it
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7.
+Found by: the model that attacked the undoing of 994's fix, at 5ceb95e7.
 
 # 878: A copy calls a payment refused that the other copy made too
 

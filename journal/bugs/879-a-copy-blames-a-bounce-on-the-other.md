@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7.
+Found by: the model that attacked the undoing of 994's fix, at 5ceb95e7.
 
 # 879: A copy gave a false reason for a payment that had bounced
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who held a record to every promise, at a0af2978.
+Found by: the model that held a record to every promise, at a0af2978.
 
 # 882: three faults of the command line when its own disk fails
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 295.
+Found by: the model that wrote the fix of 295.
 
 # 883: The first screen can leave out a sale whose payer's clock was slow
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 292 and 293, at 5ceb95e7.
+Found by: the model that attacked the fixes of 292 and 293, at 5ceb95e7.
 
 # 885: After many payers had no signal, each change at a busy till is slow
 

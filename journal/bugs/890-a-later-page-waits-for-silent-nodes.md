@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 772.
+Found by: a model, as second reader of the fix of 772.
 
 # 890: A later page of a read waited for three silent nodes
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 840.
+Found by: a model, as second reader of the fix of 840.
 
 # 891: Dating a change of committee used up the console's whole timeout
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 816.
+Found by: the model that attacked the fix of 816.
 
 # 892: A till that was added again under another number no longer handed in its receipts
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 855, 872 and 892, at 10c839dc.
+Found by: the model that attacked the fixes of 855, 872 and 892, at 10c839dc.
 
 # 893: A paused sync confirmed a lost sale, if another program had told the device of the loss
 

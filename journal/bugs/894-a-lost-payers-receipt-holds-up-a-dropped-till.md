@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 855, 872 and 892, at 10c839dc.
+Found by: the model that attacked the fixes of 855, 872 and 892, at 10c839dc.
 
 # 894: One receipt of a lost payer kept a dropped till from settling or retiring
 

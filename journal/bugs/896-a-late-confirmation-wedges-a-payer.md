@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 855, 872 and 892, at 10c839dc.
+Found by: the model that attacked the fixes of 855, 872 and 892, at 10c839dc.
 
 # 896: A confirmation that a loss had overtaken kept a payment from being handed over again
 

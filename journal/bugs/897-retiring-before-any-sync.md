@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 894 and 895, at 9fb203f7.
+Found by: the model that attacked the fixes of 894 and 895, at 9fb203f7.
 
 # 897: A till that was retired before any sync did not know that it was dropped
 

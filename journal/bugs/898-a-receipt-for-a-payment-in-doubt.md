@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 876, at 4339ddbb. That fix caused it.
+Found by: the model that attacked the fix of 876, at 4339ddbb. That fix caused it.
 
 # 898: After a loss, a stopped copy made a receipt for a payment that it had rightly refused
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 876, at 4339ddbb.
+Found by: the model that attacked the fix of 876, at 4339ddbb.
 
 # 899: Retiring paid a refused payment, and said that it had never arrived
 

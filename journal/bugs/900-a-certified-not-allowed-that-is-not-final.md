@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 870.
+Found by: a model, as second reader of the fix of 870.
 
 # 900: A certified `not_allowed` is believed for an order that then takes effect
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 870.
+Found by: a model, as second reader of the fix of 870.
 
 # 901: Three nodes hide the handover that seated the stewards
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 779.
+Found by: the model that wrote the fix of 779.
 
 # 902: A liar could end a recovery with the first order, after the stewards gave a second
 

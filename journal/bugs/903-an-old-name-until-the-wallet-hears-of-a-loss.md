@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 798. Its tester saw the nickname on the screen after paying.
+Found by: the model that wrote the fix of 798. Its tester saw the nickname on the screen after paying.
 
 # 903: A wallet that has not heard of an accepted loss shows a lost member's name for the newcomer
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 893 to 896, at 37352486.
+Found by: the model that attacked the fixes of 893 to 896, at 37352486.
 
 # 904: `device retire` exited 0, and handed nothing in, if it was the first to hear that its sales were lost
 

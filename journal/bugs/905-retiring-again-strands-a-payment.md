@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 893 to 896, at 37352486.
+Found by: the model that attacked the fixes of 893 to 896, at 37352486.
 
 # 905: Retiring again after a loss left a payment unpayable
 

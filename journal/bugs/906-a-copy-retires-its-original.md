@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 897, at fdb389d5.
+Found by: the model that attacked the fix of 897, at fdb389d5.
 
 # 906: After a loss, retiring a copy stopped its original with no warning
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 905, at 33752362.
+Found by: the model that attacked the fix of 905, at 33752362.
 
 # 907: A device that was reported lost after a loss could never pay what it had paid from a lost grant
 

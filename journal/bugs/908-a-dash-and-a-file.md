@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 275, at 37352486.
+Found by: the model that attacked the fix of 275, at 37352486.
 
 # 908: Two crumbs of 275
 

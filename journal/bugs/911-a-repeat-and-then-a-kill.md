@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 784.
+Found by: the model that attacked the fix of 784.
 
 # 911: A node that is killed just after a late repeat of `recover --restored` counts as put back
 

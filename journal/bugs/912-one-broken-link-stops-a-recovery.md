@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 955, at 10c839dc.
+Found by: the model that attacked the fix of 955, at 10c839dc.
 
 # 912: One broken link kept an accepted loss from ending
 

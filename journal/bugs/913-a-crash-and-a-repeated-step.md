@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 955, at 10c839dc.
+Found by: the model that attacked the fix of 955, at 10c839dc.
 
 # 913: A crash as a recovery ends, and a repeat of `recover --restored`, make a node sit out
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 281, at 10c839dc.
+Found by: the model that attacked the fix of 281, at 10c839dc.
 
 # 914: An old key that was copied into a new folder counted as a new node
 

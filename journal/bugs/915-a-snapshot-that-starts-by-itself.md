@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 955, at 10c839dc.
+Found by: the model that attacked the fix of 955, at 10c839dc.
 
 # 915: A snapshot from during a recovery was still in time, if its node started before it was given `--restored`
 

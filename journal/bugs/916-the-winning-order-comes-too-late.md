@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 955, at 37352486. The tester who attacked the fix of 902 found it too, at the same commit, as 987.
+Found by: the model that attacked the fix of 955, at 37352486. The model that attacked the fix of 902 found it too, at the same commit, as 987.
 
 # 916: An empty node that is given the winning order afterwards still sits out
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 902, at 37352486.
+Found by: the model that attacked the fix of 902, at 37352486.
 
 # 917: The runbook's remedy for `ends in another order` left the committee stopped
 

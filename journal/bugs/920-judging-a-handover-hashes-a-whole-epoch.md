@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 861.
+Found by: a model, as second reader of the fix of 861.
 
 # 920: To judge one certificate a node could hash a whole epoch
 

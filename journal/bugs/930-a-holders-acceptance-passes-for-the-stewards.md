@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 871.
+Found by: a model, as second reader of the fix of 871.
 
 # 930: An acceptance that the invitation's holder gave first passes for the stewards'
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 871.
+Found by: a model, as second reader of the fix of 871.
 
 # 931: A repeat of the dues that expires on its way is called done, and voids nothing
 

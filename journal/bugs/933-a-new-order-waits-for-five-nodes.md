@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 901.
+Found by: a model, as second reader of the fix of 901.
 
 # 933: A member who reaches three nodes never hears that its key was replaced
 

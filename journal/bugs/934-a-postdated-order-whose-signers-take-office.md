@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fixes of 930 to 933.
+Found by: the model that wrote the fixes of 930 to 933.
 
 # 934: A postdated order is refused to a single key, and takes effect once its signers are the stewards
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the developer of [972](972-a-network-slower-than-the-limits.md), by reading. Another then showed it.
+Found by: the model that fixed [972](972-a-network-slower-than-the-limits.md), by reading. Another then showed it.
 
 # 940: a change of committee was refused where a message took 1.7 s
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the developer of [940](940-a-change-refused-on-a-slow-network.md), in running whole nodes with that fix.
+Found by: the model that fixed [940](940-a-change-refused-on-a-slow-network.md), in running whole nodes with that fix.
 
 # 941: no node began to vote where a message took over 2.5 s
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a reader of `Store.RunTo`. Another then showed it.
+Found by: a model that read `Store.RunTo`. Another then showed it.
 
 # 942: one request from a peer could hold up a node's stop, and so a recovery
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 955.
+Found by: the model that wrote the fix of 955.
 
 # 943: A used order that accepts a loss can be carried out again
 

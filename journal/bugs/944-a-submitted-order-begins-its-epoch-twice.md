@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the attempt at [916](916-the-winning-order-comes-too-late.md). It was first filed as the second way of [943](943-a-used-order-accepts-a-second-loss.md).
+Found by: the model that wrote the attempt at [916](916-the-winning-order-comes-too-late.md). It was first filed as the second way of [943](943-a-used-order-accepts-a-second-loss.md).
 
 # 944: A submitted order could begin its epoch twice, with no loss accepted
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 944, at 773c85dc. The cause is older than that fix.
+Found by: the model that attacked the fix of 944, at 773c85dc. The cause is older than that fix.
 
 # 945: Empty nodes that started first took each other's word, and forked the ledger
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 945, at f3f5a542. The cause is older than that fix.
+Found by: the model that attacked the fix of 945, at f3f5a542. The cause is older than that fix.
 
 # 946: An empty node vouches for old disks, and a stale balance is signed
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 778, and a reader who saw that the runbook had been given an exception for it.
+Found by: the model that attacked the fix of 778, and a model that saw that the runbook had been given an exception for it.
 
 # 947: Repeating `recover --restored` on a stopped node makes it sit out
 

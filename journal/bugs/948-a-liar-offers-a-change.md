@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 902.
+Found by: the model that wrote the fix of 902.
 
 # 948: A liar could end a recovery with a change of committee, and so accept no loss
 

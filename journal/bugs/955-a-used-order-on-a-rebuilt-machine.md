@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 750, at a2a25480.
+Found by: the model that attacked the fix of 750, at a2a25480.
 
 # 955: A used order to recover could fork the ledger, on machines that had lost all record of it
 
@@ -12,7 +12,7 @@ They were given the same order, and reached only nodes that had nothing later th
 **Cause.** A node whose archive was not intact took a handover that named its order as proof that it was new to that epoch. But take two stories. In one, it was empty during the recovery, and gets the order late.
 In the other, it voted, and has lost everything since. Its disk, the order and all that its peers say can be the same in both. So it must refuse both.
 
-**Fix.** Such a node now votes at once only if it was also **in time** ([`timely.go`](../../internal/node/recovery/timely.go)). It asks its peers whether they are still recovering from the order's epoch, and know no handover. It needs a yes from:
+**Fix.** Such a node now votes at once only if it was also **in time** (`timely.go`). It asks its peers whether they are still recovering from the order's epoch, and know no handover. It needs a yes from:
 
 | The order | Who | Why that is enough |
 |---|---|---|

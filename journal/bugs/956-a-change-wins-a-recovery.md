@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 750, who recorded it as a cost.
+Found by: the model that wrote the fix of 750, which recorded it as a cost.
 
 # 956: The committee can stay stopped if a change of committee wins its recovery
 

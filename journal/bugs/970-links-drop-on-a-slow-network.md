@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 910.
+Found by: a model, as second reader of the fix of 910.
 
 # 970: links kept dropping where a message took two seconds
 

@@ -1,6 +1,6 @@
 Status: open
 
-Found by: the author of the fix of 970.
+Found by: the model that wrote the fix of 970.
 
 # 972: nothing is confirmed where every message takes five seconds
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a second reader of the fix of 971.
+Found by: a model, as second reader of the fix of 971.
 
 # 973: on a slow network, a node that had missed a handover could not mend a block
 

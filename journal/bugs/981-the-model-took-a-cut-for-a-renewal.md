@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the author of the fix of 980.
+Found by: the model that wrote the fix of 980.
 
 # 981: The stories' model took a grant that was cut for one that was renewed
 

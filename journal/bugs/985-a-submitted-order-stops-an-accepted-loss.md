@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 902, at 37352486.
+Found by: the model that attacked the fix of 902, at 37352486.
 
 # 985: An order that was submitted can keep an accepted loss from ending, with no liar
 

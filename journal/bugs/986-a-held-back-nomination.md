@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 902, at 37352486.
+Found by: the model that attacked the fix of 902, at 37352486.
 
 # 986: A liar that is left out can still end a recovery with the first order, and stop the committee
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 912, at 37352486.
+Found by: the model that attacked the fix of 912, at 37352486.
 
 # 988: An empty node that is late for a recovery cannot stand in for one that goes down
 

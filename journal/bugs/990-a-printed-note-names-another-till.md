@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the wallet and the console, by reading. The test then showed it.
+Found by: the model that tested the wallet and the console, by reading. The test then showed it.
 
 # 990: A printed code with a note like `till-3-eggs` belonged to device 3
 

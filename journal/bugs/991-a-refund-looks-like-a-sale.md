@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester of the wallet and the console, by reading.
+Found by: the model that tested the wallet and the console, by reading.
 
 # 991: A refund's receipt looked like a good sale
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 907, at ea04d91a.
+Found by: the model that attacked the fix of 907, at ea04d91a.
 
 # 992: A suspended member could spend its whole limit by honouring a forged spend
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 907, at ea04d91a.
+Found by: the model that attacked the fix of 907, at ea04d91a.
 
 # 993: An honour that was meant for a shop paid a thief
 

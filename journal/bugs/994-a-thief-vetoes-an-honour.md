@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 277 and 993, at ad587433.
+Found by: the model that attacked the fixes of 277 and 993, at ad587433.
 
 # 994: After a loss, a thief can keep a lost phone's payees from being paid
 

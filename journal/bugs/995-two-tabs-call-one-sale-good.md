@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fixes of 277 and 993, at ad587433.
+Found by: the model that attacked the fixes of 277 and 993, at ad587433.
 
 # 995: Two tabs of one wallet each called one sale good
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 994, at a8dc90d7.
+Found by: the model that attacked the fix of 994, at a8dc90d7.
 
 # 996: A payment whose receipt nobody saw made a lost phone's later sales unpayable
 

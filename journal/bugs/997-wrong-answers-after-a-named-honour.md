@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 994, at a8dc90d7.
+Found by: the model that attacked the fix of 994, at a8dc90d7.
 
 # 997: After a named honour across a fork, the phone and the till were wrong about who was paid
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the fix of 994, at a8dc90d7.
+Found by: the model that attacked the fix of 994, at a8dc90d7.
 
 # 998: The runbook's honour was refused if the phone had synced between its sales
 

@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7. The mend of 998 caused it.
+Found by: the model that attacked the undoing of 994's fix, at 5ceb95e7. The mend of 998 caused it.
 
 # 999: A new sentence of the runbook had the stewards pay a thief
 

@@ -78,30 +78,52 @@ func Run(ctx context.Context, rec *record.Record, nodes []Node) (*Report, error)
 		return nil, err
 	}
 
-	replays := make([]*replay, len(nodes))
-	var reading sync.WaitGroup
-	for i, node := range nodes {
-		replays[i] = newReplay(node, expected, found)
-		reading.Go(func() { replays[i].run(ctx) })
-	}
-	reading.Wait()
+	history := replayAll(ctx, nodes, expected, found)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 
 	report := new(Report)
-	if replays = slices.DeleteFunc(replays, func(r *replay) bool { return !r.complete }); len(replays) > 0 {
-		for _, other := range replays[1:] {
-			replays[0].compare(other)
-		}
-		if err := checkConduct(rec, replays[0], found); err != nil {
+	if history != nil {
+		if err := checkConduct(rec, history, found); err != nil {
 			return nil, err
 		}
-		replays[0].checkReceipts()
-		report.Tips, report.Spends = replays[0].totals()
+		history.checkReceipts()
+		report.Tips, report.Spends = history.totals()
 	}
 	report.Broken = found.List()
 	return report, nil
+}
+
+// rowsAtOnce bounds the accounts, devices and readings of the replays that run together. Each takes some 200 bytes.
+const rowsAtOnce = 30_000_000
+
+// replayAll holds each node's history against the expectation and against the first that can be read, which it returns.
+func replayAll(ctx context.Context, nodes []Node, x *expectation, found *Findings) (first *replay) {
+	replays := make([]*replay, len(nodes))
+	var reading sync.WaitGroup
+	for i, node := range nodes { // A node answers for its accounts only at recent heights, so none waits its turn for that.
+		replays[i] = &replay{node: node, expected: x, found: found}
+		reading.Go(func() { replays[i].reported, replays[i].err = readAccounts(ctx, node) })
+	}
+	reading.Wait()
+	for some := range slices.Chunk(replays, max(2, rowsAtOnce/(x.accounts+len(x.logs)+len(x.readings)))) {
+		for _, r := range some {
+			reading.Go(func() { r.run(ctx) })
+		}
+		reading.Wait()
+		for _, r := range some {
+			if r.err != nil {
+				r.broke(SameHistory, "its history cannot be read: %v", r.err)
+			} else if first == nil {
+				first = r
+			} else {
+				first.compare(r)
+			}
+		}
+		clear(some)
+	}
+	return first
 }
 
 // checkSightings relies on a record's sightings being sorted and distinct.

@@ -470,3 +470,22 @@ func TestSkewDoesNotLetASlowClockPayPastTheLedgersExpiry(t *testing.T) {
 		t.Errorf("got %v", broken)
 	}
 }
+
+func TestAReadIsHeldOnlyToRefillsThatTheDeviceTook(t *testing.T) {
+	for name, c := range map[string]struct {
+		ending record.Event
+		height uint64
+		wrong  bool
+	}{
+		"the answer was taken":            {record.Event{Kind: record.Done}, 4, true},
+		"signal ended first":              {record.Event{Kind: record.Unheard}, 4, false},
+		"it is older than the last taken": {record.Event{Kind: record.Unheard}, 3, true},
+	} {
+		s := honestStory()
+		s.till = append(s.till, synced(7, record.Event{Request: 3, Height: 5})[:3]...)
+		s.till = append(s.till, c.ending, read(30, c.height, 3, 2))
+		if broken := s.check(t).Broken; len(broken) > 0 != c.wrong || c.wrong && broken[0].Promise != TrueNews {
+			t.Errorf("%s: %v", name, broken)
+		}
+	}
+}

@@ -31,14 +31,16 @@ type notes struct {
 }
 
 func (x *expectation) readNews(trace *record.Trace, events []record.Event, found *Findings) {
-	var refilledAt, thisSync uint64 // a sync that only reads is held to the last refill
+	var refilledAt, before, thisSync uint64 // a sync that only reads is held to the last refill
 	for _, e := range events {
 		at := func(height uint64, do func(*replay, int)) {
 			x.stops = append(x.stops, stop{height, len(x.readings), do})
 		}
 		switch e.Kind {
 		case record.Syncing:
-			thisSync = 0
+			before, thisSync = refilledAt, 0
+		case record.Unheard:
+			refilledAt = before
 		case record.Answered:
 			thisSync = min(cmp.Or(thisSync, e.Height), e.Height)
 			refilledAt = thisSync

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/protocol"
@@ -15,7 +16,10 @@ import (
 
 // A namedReceipt is one that a payee's trace lists or samples.
 type namedReceipt struct {
-	record.Event
+	record.Receipt
+	Kind          record.Kind
+	Fate          record.Fate
+	At            time.Duration
 	index         int // in expectation.named
 	till, account uint64
 	shown         protocol.Time
@@ -51,7 +55,7 @@ func (x *expectation) readReceipts(trace *record.Trace, events []record.Event, f
 			x.unlisted[trace.Account] = true
 		case record.Listed, record.Sampled:
 			shown := calendar.Date(e.At + calendar.SetBack())
-			x.named = append(x.named, &namedReceipt{e, len(x.named), trace.Device, trace.Account, shown, refilledAt})
+			x.named = append(x.named, &namedReceipt{record.Receipt{Payer: e.Payer, Seq: e.Seq, Amount: e.Amount}, e.Kind, e.Fate, e.At, len(x.named), trace.Device, trace.Account, shown, refilledAt})
 		}
 	}
 }

@@ -32,7 +32,8 @@ type replay struct {
 	notes       []notes      // for each reading
 	nextStop    int
 	debtsToCome int64 // of the opening balances
-	complete    bool
+	reported    []reportedAccount
+	err         error // why the node could not be read
 }
 
 type account struct {
@@ -62,13 +63,11 @@ type device struct {
 	nextNamed    int
 }
 
-func newReplay(node Node, x *expectation, found *Findings) *replay {
-	r := &replay{
-		node: node, expected: x, found: found,
-		accounts: make([]account, x.accounts), devices: make([]device, len(x.logs)),
-		atStanding: make([]*tally, len(x.standings)), receiptEnds: make([]receiptEnd, len(x.named)),
-		notes: make([]notes, len(x.readings)),
-	}
+// begin sets out the books as they were opened.
+func (r *replay) begin() {
+	x := r.expected
+	r.accounts, r.devices = make([]account, x.accounts), make([]device, len(x.logs))
+	r.atStanding, r.receiptEnds, r.notes = make([]*tally, len(x.standings)), make([]receiptEnd, len(x.named)), make([]notes, len(x.readings))
 	for id, limit := range x.limits {
 		r.accounts[id].opened, r.accounts[id].limit = true, limit
 	}
@@ -80,30 +79,26 @@ func newReplay(node Node, x *expectation, found *Findings) *replay {
 			r.accounts[log.account].devices = append(r.accounts[log.account].devices, uint64(id))
 		}
 	}
-	return r
 }
 
-// run reads the accounts first: a node answers for them only at recent heights.
 func (r *replay) run(ctx context.Context) {
-	reported, err := readAccounts(ctx, r.node)
-	if err == nil {
-		err = r.node.History(ctx, r.post)
+	if r.err != nil {
+		return
 	}
-	if err == nil {
-		r.reach(^uint64(0))
-		for id, log := range r.expected.logs {
-			if log != nil {
-				r.takeReleases(uint64(id)) // those that nothing followed
-			}
+	r.begin()
+	if r.err = r.node.History(ctx, r.post); r.err != nil {
+		return
+	}
+	r.reach(^uint64(0))
+	for id, log := range r.expected.logs {
+		if log != nil {
+			r.takeReleases(uint64(id)) // those that nothing followed
 		}
-		r.checkLogs()
-		r.checkOpenings()
-		r.checkAccounts(reported)
-		err = r.checkStatements(ctx)
 	}
-	if r.complete = err == nil; !r.complete {
-		r.broke(SameHistory, "its history cannot be read: %v", err)
-	}
+	r.checkLogs()
+	r.checkOpenings()
+	r.checkAccounts(r.reported)
+	r.reported, r.err = nil, r.checkStatements(ctx)
 }
 
 func (r *replay) broke(p Promise, format string, args ...any) {

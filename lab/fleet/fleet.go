@@ -82,7 +82,7 @@ func newFleet(job *Job) (*fleet, error) {
 	}
 	f.shared = dial.New(dial.Options{Dial: f.noting(new(net.Dialer).DialContext)})
 	if f.room = make(room, 1); !f.alone {
-		f.room = newRoom(job.Workers, plan.Nodes)
+		f.room = newRoom(job.Workers, roster.Charter.Nodes)
 	}
 	f.post = &post{f, job.Post, job.Worker, job.Workers}
 	if job.Enrolment.DrawnReceipts {
@@ -185,6 +185,9 @@ func (f *fleet) run(ctx context.Context, zero time.Time) {
 		if throttle.SleepUntil(ctx, f.zero.Add(next.Due)) != nil {
 			break
 		}
+		// A process that is behind finishes the syncs under way first, and this round's wait counts meanwhile.
+		// Otherwise devices would take the lab's own queue for a slow node, and call others.
+		runtime.Gosched()
 		next.actor.playing.Add(1)
 		rounds.Go(func() {
 			f.meter.began(time.Since(f.zero) - next.Due)

@@ -45,7 +45,8 @@ func (a *actor) connect(e *errand) *line {
 	signal := link.NewSignal(ctx, a.Number, limits)
 	browser := phone.NewBrowser(f.noting(signal.DialContext))
 	return &line{
-		Transport: browser, options: client.Options{Lied: f.meter.liedTo, Handshake: phone.Handshake(traits.RTT, traits.Kbits)}, cut: endSignal,
+		Transport: browser, cut: endSignal,
+		options: client.Options{Lied: f.meter.liedTo, Greeting: browser.Greeting, Handshake: phone.Handshake(traits.RTT, traits.Kbits), Experience: &a.experience},
 		keep: func() {
 			if limits.OutOfReach == nil {
 				neverLift()

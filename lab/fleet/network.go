@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
@@ -57,7 +58,7 @@ func (a *actor) network(ctx context.Context, mine *errand) {
 	if !mine.unplanned {
 		a.measure(mine, e)
 	} else if e == mine {
-		f.meter.add(event, tally.Traffic{ComeBacks: 1})
+		f.meter.add(event, tally.Traffic{ComeBacks: 1, Receipts: tally.Receipts{LastReturn: time.Since(f.zero)}})
 	}
 }
 
@@ -162,8 +163,7 @@ func (a *actor) try(ctx context.Context, e *errand) error {
 	defer cancel(nil)
 	this := &attempt{cancel: cancel, over: make(chan struct{})}
 	a.mu.Lock()
-	d, err := a.open()
-	owed, lost, dishonest := a.owed, a.lost, a.dishonest
+	d, owed, lost, dishonest := a.device, a.owed, a.lost, a.dishonest
 	a.attempt, this.receipts = this, a.holds
 	a.mu.Unlock()
 	if lost {
@@ -172,7 +172,8 @@ func (a *actor) try(ctx context.Context, e *errand) error {
 	if dishonest { // it need not succeed, so the end of the run does not wait for it
 		defer context.AfterFunc(a.fleet.limits, func() { cancel(nil) })()
 	}
-	if err = cmp.Or(err, ctx.Err()); err == nil {
+	err := ctx.Err()
+	if err == nil {
 		err = a.talk(ctx, e, this, d)
 		err = cmp.Or(a.look(record.HungUp, d), err)
 	}
@@ -183,7 +184,7 @@ func (a *actor) try(ctx context.Context, e *errand) error {
 	if a.attempt = nil; this.confirmed {
 		e.spends, a.owed = e.spends+owed, a.owed-owed
 	}
-	a.putAway()
+	a.noteIfSettled()
 	if err != nil && context.Cause(ctx) == errInterrupted {
 		return errInterrupted
 	}
@@ -202,7 +203,9 @@ func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *phone.Phone)
 			e.hangUp()
 		}
 	}()
+	var heard atomic.Bool
 	options.Confirmed = func(command []byte, f *protocol.Confirmation) {
+		heard.Store(true)
 		if balance := f.Balance(command); balance != nil {
 			a.record.ToldBalance(f.Outcome.Height, *balance)
 		}
@@ -224,9 +227,9 @@ func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *phone.Phone)
 		synced, err = c.Surrender(ctx, d.Device)
 	case t.receipts || a.fleet.plan.IsTimed(a.Device) || a.fleet.post.dir != "":
 		a.record.Syncing()
-		r, err := a.reconnect(ctx, c, d, e, refilled)
+		r, err := a.reconnect(ctx, c, d, e, refilled, &heard)
 		if err == nil && r.Appointment != nil {
-			e.appointment, e.waiter, waits = r.Appointment, newClient(), r.Synced.Rush
+			e.appointment, e.waiter, waits = r.Appointment, newClient(), r.Appointment.AtNode()
 		}
 		if r.Fills && a.fleet.timed(e.step.Event) {
 			_ = d.Fill(ctx, newClient()) // the next sync tries again
@@ -243,7 +246,7 @@ func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *phone.Phone)
 }
 
 // reconnect does what a wallet does with signal. At the close, its member asks for the receipts to be handed in.
-func (a *actor) reconnect(ctx context.Context, c *client.Client, d *phone.Phone, e *errand, refilled func(client.Synced)) (phone.Synced, error) {
+func (a *actor) reconnect(ctx context.Context, c *client.Client, d *phone.Phone, e *errand, refilled func(client.Synced), heard *atomic.Bool) (phone.Synced, error) {
 	before, err := d.Status()
 	if err != nil {
 		return phone.Synced{}, err
@@ -255,6 +258,9 @@ func (a *actor) reconnect(ctx context.Context, c *client.Client, d *phone.Phone,
 	})
 	a.settled(e.step.Event, r.Settled)
 	if r.Account != nil {
+		if ctx.Err() != nil && !heard.Load() {
+			a.record.Unheard()
+		}
 		a.record.Read(r.Account, r.News, r.Since, r.Lines)
 	}
 	if had := before.Waiting - len(r.Settled.Paid) - len(r.Settled.Refused); err == nil && had > 0 && !e.informed.IsZero() {

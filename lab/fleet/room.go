@@ -3,10 +3,12 @@ package fleet
 import (
 	"context"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"ferrowmere.coop/tallyline/lab/tally"
 	"ferrowmere.coop/tallyline/lab/usage"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // When a committee stalls, every waiting device ends up with a connection to
@@ -31,7 +33,8 @@ type room chan struct{}
 
 // newRoom sizes the room of one of so many workers, and bounds its heap.
 // Together they may use two thirds of the machine's memory. With only half, a third of their time at the end of the whole burst went on collecting garbage.
-func newRoom(workers, nodes int) room {
+func newRoom(workers int, committee []protocol.Node) room {
+	nodes := len(committee)
 	share := usage.Memory() / int64(workers)
 	debug.SetMemoryLimit(share * 2 / 3)
 	if workers <= maxWorkers && share >= 8*ballastBytes {
@@ -43,6 +46,9 @@ func newRoom(workers, nodes int) room {
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		devices = min(devices, (int64(min(files.Cur, 1<<20))-spareFiles)/int64(nodes))
+	}
+	if !strings.HasPrefix(committee[0].API, "127.") { // The devices share the machine's address, and Linux is very slow to find its last ports.
+		devices = min(devices, usage.Ports()/int64(workers))
 	}
 	return make(room, max(devices, 1))
 }

@@ -27,14 +27,10 @@ func (a *actor) take(letter Letter) error {
 		a.record.Listed(letter.Receipt, record.Unshown)
 		return nil
 	}
-	d, err := a.open()
-	if err != nil {
-		return err
-	}
 	if letter.Forks {
 		a.fleet.forking.Store(letter.Payer, true)
 	}
-	if _, err := d.Receive(letter.Text); err != nil {
+	if _, err := a.device.Receive(letter.Text); err != nil {
 		a.record.Listed(letter.Receipt, record.TurnedAway)
 		a.fleet.meter.add(letter.Event, tally.Traffic{Receipts: tally.Receipts{Given: 1, Refused: 1}})
 		return nil
@@ -93,12 +89,7 @@ func (a *actor) listWaiting() error {
 	if !a.holds {
 		return nil
 	}
-	d, err := a.open()
-	if err != nil {
-		return err
-	}
-	defer a.park()
-	unsettled, err := d.Unsettled()
+	unsettled, err := a.device.Unsettled()
 	if a.fleet.listed += len(unsettled); a.fleet.listed > maxListed && len(unsettled) > 0 && !a.lost {
 		a.record.Unlisted(len(unsettled))
 		return nil
@@ -109,16 +100,15 @@ func (a *actor) listWaiting() error {
 	return err
 }
 
-// putAway notes whether a device that had receipts still has some, and parks it.
-func (a *actor) putAway() {
-	if !a.holds || a.device == nil {
+// noteIfSettled notes whether a device that had receipts still has some.
+func (a *actor) noteIfSettled() {
+	if !a.holds {
 		return
 	}
 	if status, err := a.device.Status(); err == nil && status.Waiting == 0 {
 		a.holds, a.fresh = false, false
 		a.stayAway()
 	}
-	a.park()
 }
 
 // needsHandIn reports whether the device has receipts that its wallet would not settle in time by itself.

@@ -62,6 +62,7 @@ type Browser struct {
 
 type link struct {
 	handshake time.Duration
+	notices   []byte
 	replied   time.Time
 	idle      []*conn
 }
@@ -96,11 +97,15 @@ func (b *Browser) Connect(ctx context.Context, node protocol.Node) (time.Duratio
 		return 0, err
 	}
 	defer reply.Close()
-	if _, err = wire.ReadReply(reply); err == nil {
+	greeting, err := wire.ReadReply(reply)
+	if err == nil {
 		_, _ = reply.Read(make([]byte, 1)) // the connection is kept only once the end has been seen
 	}
-	return b.edit(node, func(l *link) { l.handshake = time.Since(began) }).handshake, err
+	return b.edit(node, func(l *link) { l.handshake, l.notices = time.Since(began), greeting.Notices }).handshake, err
 }
+
+// Greeting is for client.Options.
+func (b *Browser) Greeting(node protocol.Node) []byte { return b.edit(node, func(*link) {}).notices }
 
 func (b *Browser) post(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error) {
 	reply, err := b.carry(ctx, node, request)

@@ -48,6 +48,9 @@ func (d *Device) Surrendering() { d.add(Event{Kind: Surrendering}) }
 // sequence number that the device now takes as confirmed.
 func (d *Device) Done(confirmed uint64) { d.add(Event{Kind: Done, Seq: confirmed}) }
 
+// Unheard is called when a sync has been cut off before the client took any confirmation.
+func (d *Device) Unheard() { d.add(Event{Kind: Unheard}) }
+
 // Crashed is called when the device has been killed and its unsynced writes dropped.
 func (d *Device) Crashed() { d.add(Event{Kind: Crashed}) }
 

@@ -67,6 +67,8 @@ const (
 	// Stepped is the machine's date having jumped by Ahead, which may be negative, since the event before: it was set, or the machine
 	// was suspended. Every clock on the machine has jumped with it, but At has not.
 	Stepped
+	// Unheard says that a sync was cut off before the client had taken any confirmation, though one may have been Answered.
+	Unheard
 )
 
 // Event is one step of a device's trace.

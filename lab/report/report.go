@@ -97,6 +97,8 @@ type Receipts struct {
 	HandedIn int `json:"handed_in"`
 	// LastSettled is how many seconds after the last round fell due the last of them settled, or 0 if before.
 	LastSettled float64 `json:"last_settled_s"`
+	// LastReturn is the same for the last time that a device came back, which may have been for its news.
+	LastReturn float64 `json:"last_return_s"`
 }
 
 // A Wait is percentiles in milliseconds, all 0 if nothing was timed.
@@ -207,7 +209,7 @@ func figuresOf(spends Spends, t tally.Traffic, waits []tally.Wait, end time.Dura
 		}
 	}
 	r := t.Receipts
-	receipts := Receipts{r.Given, r.Settled, r.Refused, r.HandedIn, Round(max(0, r.LastSettled-end))}
+	receipts := Receipts{r.Given, r.Settled, r.Refused, r.HandedIn, Round(max(0, r.LastSettled-end)), Round(max(0, r.LastReturn-end))}
 	return Figures{spends, syncsOf(t), waitOf(refilled), waitOf(informed), receipts, rateOf(waits)}
 }
 

@@ -87,8 +87,8 @@ func (r *Report) receiptLines() []string {
 	if c.Given == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("Receipts: %d given, %d settled, %d refused, %d handed in; devices came back %d times; the last settled %.1f s after the last round",
-		c.Given, c.Settled, c.Refused, c.HandedIn, r.Syncs.ComeBacks, c.LastSettled)}
+	return []string{fmt.Sprintf("Receipts: %d given, %d settled, %d refused, %d handed in; devices came back %d times; the last settled %.1f s after the last round, and the last return ended after %.1f s",
+		c.Given, c.Settled, c.Refused, c.HandedIn, r.Syncs.ComeBacks, c.LastSettled, c.LastReturn)}
 }
 
 func (r *Report) faultLines() (lines []string) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -124,13 +125,26 @@ func (m *machine) freezeNode(r *rand.Rand, epoch uint32) {
 	}
 }
 
+// freezeOutgoing freezes the nodes that left after an epoch, if the drafter has asked for that.
+func (w *world) freezeOutgoing(advice error, epoch uint32) {
+	if !strings.Contains(advice.Error(), fmt.Sprintf("after `tallyline-node freeze %d`", epoch)) {
+		return
+	}
+	for _, m := range w.machines {
+		if !m.busy && !m.seated() && w.judge.roster.CommitteeOf(epoch).Index(m.card.Key) >= 0 {
+			m.log.Info("FREEZE THE NODE", "epoch", epoch)
+			check(recovery.Freeze(m.home, epoch))
+		}
+	}
+}
+
 // signRecovery has the stewards draft and submit an order, and returns all that they signed. They accept a loss if the
 // honest archives that are intact are too few to do without the liars. None may be lost even so: f+1 honest nodes held
 // each confirmation, and at most f have forgotten. The first time, they may not know who lies, and may make mistakes.
 func (w *world) signRecovery(r *rand.Rand, first bool, earlier []draft) (drafts []draft) {
 	terms := steward.Terms{Without: w.seatedLiars()}
 	intact := those(w.honestMembers(), func(m *machine) bool { return !m.forgot })
-	if terms.AcceptLoss = len(intact) < w.judge.roster.Committee().Quorum(); first && oneIn(r, 2) {
+	if terms.AcceptLoss = len(intact) < w.judge.roster.Committee().Quorum(); first && (oneIn(r, 2) || w.splitsSigners()) {
 		terms.Without = nil
 	}
 	ctx, cancel := context.WithTimeout(w.ctx, 15*time.Second+40*w.network.slowness)
@@ -143,11 +157,15 @@ func (w *world) signRecovery(r *rand.Rand, first bool, earlier []draft) (drafts 
 	action, roster, err := steward.PlanRecovery(ctx, transport{w}, w.judge.roster, terms)
 	if err != nil {
 		w.log.Info("NO DRAFT", "error", err)
+		w.freezeOutgoing(err, epoch-1)
 		pause(w.ctx, time.Second)
 		return nil
 	}
 	actions := []protocol.Action{action}
-	if first && oneIn(r, 2) {
+	split := first && w.splitsSigners() && namesAllWithNoLoss(action) && len(w.seatedLiars()) == roster.Committee().F()
+	if split {
+		actions = append(actions, outranking(action, 1))
+	} else if first && oneIn(r, 2) {
 		actions = append(actions, w.rivalOf(r, action))
 		w.done["rival orders"]++
 	}
@@ -167,7 +185,9 @@ func (w *world) signRecovery(r *rand.Rand, first bool, earlier []draft) (drafts 
 		w.done["handovers finished by order"]++
 	}
 	var stewards sync.WaitGroup
-	if first {
+	if split {
+		w.splitSigners(ctx, r, drafts[0].Order, drafts[1].Order)
+	} else if first {
 		stewards.Go(func() { w.hinderRecovery(fork(r), action) })
 	}
 	for _, d := range slices.Concat(drafts, earlier) {
@@ -183,10 +203,19 @@ func (w *world) signRecovery(r *rand.Rand, first bool, earlier []draft) (drafts 
 	return drafts
 }
 
+func outranking(action protocol.Action, by uint64) protocol.Action {
+	action.Plan = new(*action.Plan)
+	action.Plan.Rank += by
+	return action
+}
+
+func namesAllWithNoLoss(action protocol.Action) bool {
+	return len(action.Archives) == 0 && len(action.Plan.Tickets) == len(action.Committee.Nodes)
+}
+
 // rivalOf is what a second drafter might get the stewards to sign: the same again, or a plain order from the shortest archive.
 func (w *world) rivalOf(r *rand.Rand, action protocol.Action) protocol.Action {
-	action.Plan = new(*action.Plan)
-	if action.Plan.Rank += uint64(r.IntN(2)); oneIn(r, 2) {
+	if action = outranking(action, uint64(r.IntN(2))); oneIn(r, 2) {
 		return action
 	}
 	action.Archives = nil
@@ -201,7 +230,7 @@ func (w *world) rivalOf(r *rand.Rand, action protocol.Action) protocol.Action {
 // hinderRecovery strikes just as an order is submitted.
 func (w *world) hinderRecovery(r *rand.Rand, action protocol.Action) {
 	switch {
-	case len(action.Archives) == 0 && len(action.Plan.Tickets) == len(action.Committee.Nodes) && len(w.seatedLiars()) > 0:
+	case namesAllWithNoLoss(action) && len(w.seatedLiars()) > 0:
 		w.keepAway(r, action.Committee.Epoch)
 	case oneIn(r, 2):
 		w.storm(r)

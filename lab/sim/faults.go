@@ -12,21 +12,22 @@ import (
 
 // A fault strikes at once, and returns when it has been undone.
 type fault struct {
+	name   string
 	strike func(*world, *rand.Rand)
 	most   int // times in one run
 }
 
 var faults = []fault{
-	{(*world).partition, 4},
-	{(*world).storm, 2},
-	{(*world).missetClock, 3},
-	{(*world).restart, 6},
-	{(*world).restart, 3},
-	{(*world).blackout, 1},
-	{(*world).freeze, 2},
-	{(*world).loseDisk, 2},
-	{(*world).restoreBackup, 1},
-	{(*world).rot, 2},
+	{"partition", (*world).partition, 4},
+	{"storm", (*world).storm, 2},
+	{"clock", (*world).missetClock, 3},
+	{"restarts", (*world).restart, 6},
+	{"more-restarts", (*world).restart, 3},
+	{"blackout", (*world).blackout, 1},
+	{"freeze", (*world).freeze, 2},
+	{"wipe", (*world).loseDisk, 2},
+	{"old-disk", (*world).restoreBackup, 1},
+	{"rot", (*world).rot, 2},
 }
 
 // drawFaults leaves out some kinds of fault altogether, which gives the others room to go deep.
@@ -34,7 +35,9 @@ var faults = []fault{
 func (w *world) drawFaults(r *rand.Rand) {
 	moments := []time.Duration{between(r, 3*time.Second, 10*time.Second), between(r, 5*time.Second, 17*time.Second)}
 	for _, f := range faults {
-		for range r.IntN(2) * (1 + r.IntN(f.most)) {
+		times := r.IntN(2) * (1 + r.IntN(f.most))
+		w.drew(f.name, times > 0)
+		for range times {
 			at, r := between(r, 0, faultsLast), fork(r)
 			if !oneIn(r, 3) {
 				at = pick(r, moments) + between(r, -3*time.Second, time.Second)
@@ -43,21 +46,22 @@ func (w *world) drawFaults(r *rand.Rand) {
 		}
 	}
 	handovers, began, stewards := moments[:oneOf(r, 0, 1, 1, 2)], time.Now(), fork(r)
+	w.drew("handover", len(handovers) > 0)
 	w.orders.Go(func() {
 		for _, at := range handovers {
 			w.handOver(stewards, began.Add(at))
 		}
 	})
-	if at, r := pick(r, moments)+between(r, -2*time.Second, 2*time.Second), fork(r); oneIn(r, 3) {
+	if at, r := pick(r, moments)+between(r, -2*time.Second, 2*time.Second), fork(r); w.drew("disaster", oneIn(r, 3)) {
 		w.faults.Go(func() { pause(w.ctx, at); w.disaster(r) })
 	}
 	if at, r := pick(r, moments), fork(r); oneIn(r, 10) || w.gang.floods {
 		w.faults.Go(func() { pause(w.ctx, at); w.outage(r) })
 	}
-	if at, r := between(r, 0, faultsLast), fork(r); oneIn(r, 8) {
+	if at, r := between(r, 0, faultsLast), fork(r); w.drew("slow", oneIn(r, 8)) {
 		time.AfterFunc(at, func() { w.slowDown(r) })
 	}
-	if at := between(w.plots, 0, faultsLast); oneIn(w.plots, 10) {
+	if at := between(w.plots, 0, faultsLast); w.drew("drought", oneIn(w.plots, 10)) {
 		w.faults.Go(func() { pause(w.ctx, at); w.drought(fork(w.plots)) })
 	}
 	w.gang.begin(moments)

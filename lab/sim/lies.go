@@ -88,6 +88,11 @@ func (w *world) drawGang(r *rand.Rand) *gang {
 		g.forges, g.hoards = w.seed%2 == 0, oneIn(r, 6)   // so that any few seeds have both kinds
 		g.floods = !g.forges && !g.hoards && !oneIn(r, 3) // A siege would stop the blocks that a flood needs.
 	}
+	w.drew("f-liars", g.size == f)
+	w.drew("fewer-liars", g.size < f)
+	w.drew("forgers", g.forges)
+	w.drew("hoarders", g.hoards)
+	w.drew("flood", g.floods)
 	for _, m := range liars {
 		m.liar, *m.host = true, host{delay: time.Millisecond / 2, rate: 1 << 30, liar: true}
 		w.done["liars"]++

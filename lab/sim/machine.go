@@ -86,7 +86,7 @@ func (m *machine) start() {
 				return nil, 0
 			}
 			m.judge.sent(m, topic, message)
-			if m.gang.overhear(m, topic, message); isOutcomeVote(topic) && m.losesVote(to) {
+			if m.gang.overhear(m, topic, message); isOutcomeVote(topic) && m.losesVote(to) || m.losesStance(to, topic, message) {
 				return nil, 0
 			} else if m.liar {
 				return m.gang.distort(m, to, topic, message)

@@ -10,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -52,6 +53,36 @@ func (w *world) ambush(r *rand.Rand) {
 		w.ambushed = nil
 		m.start()
 	})
+}
+
+func (w *world) splitsSigners() bool { return w.seed/4%3 == 2 }
+
+// splitSigners has f+1 honest nodes sign one order's handover, which the liars endorse and could then complete.
+// The other honest nodes have meanwhile endorsed an order of a higher rank.
+func (w *world) splitSigners(ctx context.Context, r *rand.Rand, lower, higher *protocol.Order) {
+	epoch, others := lower.Action.Committee.Epoch-1, shuffled(r, w.honestMembers())
+	w.log.Info("SPLIT THE SIGNERS")
+	w.outsiders, w.hidden, w.gang.helping = others[:len(w.seatedLiars())], &epoch, true
+	give := func(m *machine, order *protocol.Order) {
+		_, _ = transport{w}.Submit(ctx, m.card, protocol.Command{Order: order}.Encode(w.founding.Ledger), epoch) // A frozen node always answers with an error.
+	}
+	for _, m := range w.outsiders {
+		give(m, higher)
+	}
+	give(others[len(others)-1], lower)
+	if until(ctx, func() bool { _, ended := w.judge.ends[epoch]; return ended }) == nil {
+		w.done["split signers"]++
+	}
+	w.outsiders, w.gang.helping = nil, false
+}
+
+// losesStance reports whether that plot drops a frozen node's message.
+func (m *machine) losesStance(to peer.ID, topic peer.Topic, message []byte) bool {
+	if topic != recovery.TopicStance || m.hidden == nil {
+		return false
+	}
+	vote := recovery.VoteIn(message)
+	return slices.Contains(m.outsiders, m) || vote != nil && vote.Outcome.Epoch == *m.hidden && (m.liar || m.gang.includes(protocol.PublicKey(to)))
 }
 
 // strand shows a decision only to the nodes apart, and takes the rest on to later rounds.

@@ -74,15 +74,19 @@ type world struct {
 	recovering bool
 	dry        bool           // all votes on outcomes are lost
 	ambushed   *machine       // its votes on outcomes reach only the liars, and it hears none
+	outsiders  []*machine     // see splitSigners
+	hidden     *uint32        // the epoch whose handover the liars keep their votes from
 	done       map[string]int // how often each fault struck
+	lacks      func(string)   // see Run
 }
 
 // Run simulates one seed in an empty folder, and returns the first promise that was broken.
-// It must be called in a synctest bubble, and only once in a process.
-func Run(seed uint64, dir string, out io.Writer) (done map[string]int, err error) {
+// It must be called in a synctest bubble, and only once in a process. It tells lacks, early on, of each
+// circumstance that the seed has not drawn.
+func Run(seed uint64, dir string, out io.Writer, lacks func(circumstance string)) (done map[string]int, err error) {
 	w := &world{
 		seed: seed, dir: dir, out: out, began: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), done: map[string]int{},
-		plots: rand.New(rand.NewPCG(seed, 1)), drives: &drives{FS: disk.OS}, steward: fixture.Key("steward"), seal: protocol.NewSealSecret(),
+		plots: rand.New(rand.NewPCG(seed, 1)), drives: &drives{FS: disk.OS}, steward: fixture.Key("steward"), seal: protocol.NewSealSecret(), lacks: lacks,
 	}
 	w.ctx, w.fail = context.WithCancelCause(context.Background())
 	disk.OS, w.log = w.drives, w.logger("")
@@ -96,6 +100,14 @@ func Run(seed uint64, dir string, out io.Writer) (done map[string]int, err error
 	}
 	w.done["blocks"], w.done["seconds"] = int(w.judge.highest), int(time.Since(w.began).Seconds())
 	return w.done, context.Cause(w.ctx)
+}
+
+// drew passes on whether the seed has drawn a circumstance.
+func (w *world) drew(circumstance string, has bool) bool {
+	if !has {
+		w.lacks(circumstance)
+	}
+	return has
 }
 
 // found draws the committee and its network, and starts the nodes.
@@ -121,6 +133,10 @@ func (w *world) found() {
 		check(home.WriteJSON(m.home.CharterFile(), charter))
 	}
 	w.gang = w.drawGang(fork(r))
+	w.drew("four", size == 4)
+	w.drew("seven", size == 7)
+	w.drew("split", w.splitsSigners())
+	w.drew("snapshots", w.takesSnapshots())
 	w.unlucky = pick(r, w.honestMembers())
 	w.unlucky.host.delay += oneOf(r, 0, 60*time.Millisecond)
 	w.log.Info("founded", "unlucky", w.unlucky.name, "nodes", size, "loss", w.network.loss, "uplink_mbit", w.uplink*8/1_000_000)

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,6 +35,8 @@ var (
 	// to hunt a planted bug. Their gain was not measured, and no journal entry discusses them.
 	logs   = flag.String("logs", "", "a folder for the logs of seeds that fail, and of a seed that is run alone")
 	stopAt = flag.String("stop", "", "start no more seeds once one has failed in one of these ways, such as 'fork halt'")
+	// -needs makes a planted bug some ten times cheaper to find (journal/simulation.md). It is off since a sweep must run every seed.
+	needs = flag.String("needs", "", "pass over seeds that do not draw all of these, such as 'seven disaster'; see the calls of drew")
 )
 
 // Each seed has a process of its own, in which this variable names it.
@@ -41,8 +44,9 @@ const seedVariable = "TALLYLINE_SIM_SEED"
 
 // A verdict is the last line that a seed's process prints.
 type verdict struct {
-	Broken string
-	Done   map[string]int
+	Broken     string
+	PassedOver bool
+	Done       map[string]int
 }
 
 func TestLong_ACommitteeStaysSafeAndComesBackWhateverASeedDoesToIt(t *testing.T) {
@@ -79,12 +83,22 @@ func simulate(t *testing.T, seed uint64) {
 		go collectGarbage()
 		var v verdict
 		var err error
-		if v.Done, err = Run(seed, must(os.Getwd()), os.Stdout); err != nil {
+		if v.Done, err = Run(seed, must(os.Getwd()), os.Stdout, passOverIfNeeded); err != nil {
 			v.Broken = err.Error()
 		}
-		fmt.Printf("%s\n", must(json.Marshal(v)))
-		syscall.Exit(0)
+		v.deliver()
 	})
+}
+
+func passOverIfNeeded(circumstance string) {
+	if slices.Contains(strings.Fields(*needs), circumstance) {
+		verdict{PassedOver: true}.deliver()
+	}
+}
+
+func (v verdict) deliver() {
+	fmt.Printf("%s\n", must(json.Marshal(v)))
+	syscall.Exit(0)
 }
 
 // collectGarbage does so only while all else waits, since the collector's own timing would not repeat.
@@ -113,6 +127,8 @@ func (s *sweep) try(seed uint64) error {
 	if json.Unmarshal([]byte(log[strings.LastIndex(strings.TrimSpace(log), "\n")+1:]), &v) != nil {
 		_, cause, _ := strings.Cut(log, "\npanic: ")
 		v.Broken = fmt.Sprintf("crash: %.200q", cause)
+	} else if v.PassedOver {
+		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -137,14 +153,11 @@ func (s *sweep) try(seed uint64) error {
 const spinning = 10 * time.Minute
 
 func (s *sweep) run(seed uint64) (log string, cpu time.Duration) {
-	dir, err := os.MkdirTemp("/dev/shm", "tallyline-sim-")
-	if err != nil {
-		dir = s.t.TempDir()
-	}
+	dir := s.t.TempDir()
 	defer os.RemoveAll(dir)
 	ctx, cancel := context.WithTimeout(s.t.Context(), spinning)
 	defer cancel()
-	command := exec.CommandContext(ctx, s.binary, "-test.run", s.t.Name())
+	command := exec.CommandContext(ctx, s.binary, "-test.run", s.t.Name(), "-needs", *needs)
 	command.Dir, command.Env = dir, append(os.Environ(), fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1,gcstoptheworld=2")
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	output, err := command.CombinedOutput()

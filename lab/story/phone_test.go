@@ -32,6 +32,9 @@ type phone struct {
 	release release
 	heard   int // how many of the device's releases are its own
 
+	wonBy    int64 // the last request of its last refill
+	tookBack int64 // the last request that it withdrew with no answer
+
 	knows int  // how many of the device's wins it has heard of
 	wary  bool // it can tell that it is a restored backup
 }
@@ -147,14 +150,18 @@ func (m *model) look(p *phone, s screen, now time.Duration) {
 	if p.forked || len(p.entries) < len(p.log) {
 		return
 	}
-	out := s.remaining
-	for _, e := range p.entries[p.seen.tip:] {
-		out += e.amount
-	}
+	out := s.remaining + p.paidAfter(p.seen.tip)
 	if p.copies > 0 {
 		out -= p.lapsed
 	}
 	m.demand(out <= p.seen.escrow, "within_grant", "%s has paid or can pay %d, and its escrow is %d", p, out, p.seen.escrow)
+}
+
+func (p *phone) paidAfter(tip int) (sum int64) {
+	for _, e := range p.entries[tip:] {
+		sum += e.amount
+	}
+	return sum
 }
 
 // hasTold reports whether a phone has a notice, or has shown it.
@@ -207,6 +214,15 @@ func (m *model) visited(p *phone, v visit, s screen) {
 	if gave && !unheard {
 		p.releases, p.heard = p.releases+1, p.heard+1
 	}
+	if gave && unheard {
+		p.tookBack = through
+	}
+	if p.tookBack > 0 && v.released >= p.tookBack {
+		p.withdrawals = append(p.withdrawals, withdrawal{p, p.tookBack})
+	}
+	if v.answered && !behind && slices.ContainsFunc(p.withdrawals, p.isCutBy) {
+		p.floor = min(p.floor, max(0, v.before.escrow-p.paidAfter(v.before.tip)))
+	}
 	p.release, p.releasing = release{max(through, p.release.through), s.release.keep}, p.releasing || gave
 	p.stopped = p.stopped || v.synced && v.before.lost && v.refusal != "forked"
 	if v.synced {
@@ -229,6 +245,15 @@ func (m *model) visited(p *phone, v visit, s screen) {
 	}
 }
 
+// A withdrawal is a phone's word to the committee that it takes back its requests up to a number.
+type withdrawal struct {
+	by      *phone
+	through int64
+}
+
+// isCutBy reports whether another copy has taken back a request with the number that won p's grant, or a later one.
+func (p *phone) isCutBy(w withdrawal) bool { return w.by != p && w.through >= p.wonBy }
+
 // canTell reports whether the answer to a phone's first request shows that another copy has been syncing.
 func (p *phone) canTell(v visit) bool {
 	return v.answered && v.whole && len(p.unanswered) == 0 && p.wins > p.knows+1
@@ -242,7 +267,7 @@ func (p *phone) refilled(v visit) {
 	if p.knows == p.wins && p.lastAsker == p && v.number > p.highest { // or it may have been given another copy's grant again
 		p.wins++
 	}
-	p.knows, p.won = p.wins, v.asked[1].at
+	p.knows, p.won, p.wonBy = p.wins, v.asked[1].at, int64(v.number)
 }
 
 // served judges a visit that nothing disturbed, after the ledger is audited.

@@ -7,6 +7,7 @@ import (
 	"go/token"
 	"maps"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,12 @@ var (
 	// with one seed. Its gain was not measured, and no journal entry discusses it.
 	tell = flag.Bool("tell", false, "print every story")
 )
+
+// A story keeps little and throws much away, so at the usual pace a third of its time goes on collecting garbage.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800)
+	m.Run()
+}
 
 type story struct {
 	nodes int
@@ -170,6 +177,13 @@ func TestAReceiptMayEndAGrantWhoseDatesAreBothEarly(t *testing.T) {
 // A copy uses two numbers in one visit, so its original's second request has one of them, and wins nothing new.
 func TestARequestWithACopysNumberIsNoWin(t *testing.T) {
 	if w := draw(9992868).play(t); w.broken != "" {
+		t.Errorf("broken: %s: %s", w.broken, w.how)
+	}
+}
+
+// A copy wins 400 with request 2. Its original takes back a request 2 of its own and keeps 300, so the copy may pay no more.
+func TestACopyLosesOnlyWhatItsOriginalHasWithdrawn(t *testing.T) {
+	if w := draw(7401598).play(t); w.broken != "" {
 		t.Errorf("broken: %s: %s", w.broken, w.how)
 	}
 }

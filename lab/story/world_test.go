@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -50,6 +51,18 @@ type disk struct {
 	writes int  // how many more it takes; below 0 for any number
 	late   bool // the write at which it fails is kept
 	failed bool
+
+	shownFrom sight
+	shown     screen
+}
+
+// A sight is all that a device is given when it is opened on a disk, and so all that its screen can depend on.
+type sight struct {
+	records string
+	table   uint64 // its generation
+	stamp   int64
+	clock   time.Duration
+	roster  *protocol.Roster
 }
 
 func (d *disk) Stamp() int64                { return d.stamp }
@@ -167,6 +180,15 @@ func (w *world) restart(h *handset) {
 // screen shows what a handset would after a crash. It opens a copy, because a
 // device learns from each reading of its clock, and nobody looks at a phone in a drawer.
 func (w *world) screen(h *handset) screen {
+	from := sight{records: string(h.disk.Bytes()), stamp: h.disk.stamp, clock: w.now() + h.offset, roster: w.roster}
+	_ = h.disk.Store().View(func(r ordered.Reader) error { from.table = r.Generation(); return nil })
+	if from != h.disk.shownFrom {
+		h.disk.shownFrom, h.disk.shown = from, w.screenOfCopy(h)
+	}
+	return h.disk.shown
+}
+
+func (w *world) screenOfCopy(h *handset) screen {
 	d := fixture.Must(device.Open(h.disk.clone(), w.config(h)))
 	status := fixture.Must(d.Status())
 	s := screen{int64(status.Remaining), int(status.Saved), int(status.Confirmed), map[spend]verdict{}, map[spend]verdict{}, release{}, status.Expired, status.MayHaveExpired, string(status.Stopped), 0, nil, false}

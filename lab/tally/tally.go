@@ -69,7 +69,7 @@ type Traffic struct {
 // Receipts counts those that an event gave, and those that its syncs settled.
 type Receipts struct {
 	Given, Settled, Refused, HandedIn int
-	LastSettled                       time.Duration // since time 0
+	LastSettled, LastReturn           time.Duration // since time 0
 }
 
 // A Wait is one timed sync or surrender that was not cut.
@@ -140,6 +140,7 @@ func (t *Traffic) Add(other Traffic) {
 	t.Receipts.Refused += other.Receipts.Refused
 	t.Receipts.HandedIn += other.Receipts.HandedIn
 	t.Receipts.LastSettled = max(t.Receipts.LastSettled, other.Receipts.LastSettled)
+	t.Receipts.LastReturn = max(t.Receipts.LastReturn, other.Receipts.LastReturn)
 }
 
 func addCounts[K comparable](sum, more map[K]int) {

@@ -47,6 +47,14 @@ func Starved(pid int) (total time.Duration) {
 // Memory is the machine's memory in bytes, or a modest guess.
 func Memory() int64 { return cmp.Or(bytesOf(read("/proc/meminfo"), "MemTotal:"), 16<<30) }
 
+// Ports is how many connections one of the machine's addresses can have to one port of another, or a modest guess.
+func Ports() int64 {
+	if ends := strings.Fields(read("/proc/sys/net/ipv4/ip_local_port_range")); len(ends) == 2 {
+		return number(ends[1]) - number(ends[0])
+	}
+	return 16_000
+}
+
 // These read /proc by hand, because a library for it would cost each device's process memory.
 
 func read(path string) string {

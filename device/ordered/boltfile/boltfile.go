@@ -1,7 +1,7 @@
 // Package boltfile keeps an ordered.Store in one file, with bbolt.
 //
-// It adds three things to bbolt. The file is open only during a transaction, so that several programs can share it.
-// Each row has a checksum. And each change is committed twice: bbolt goes back one commit, without a word,
+// It adds four things to bbolt. The file is open only during a transaction, so that several programs can share it.
+// Each row has a checksum, and the layout of the pages is checked. And each change is committed twice: bbolt goes back one commit, without a word,
 // if its newest meta page is damaged, and then finds the same rows.
 //
 // bbolt splits no page until it commits, so a transaction should add no more than about 10,000 rows with scattered keys.
@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/gofrs/flock"
 	bolt "go.etcd.io/bbolt"
@@ -100,6 +101,7 @@ func (s *file) begin(t *transaction, writes bool) (err error) {
 		if err := t.file.Sync(); err != nil {
 			return err
 		}
+		t.checkLayout(last)
 		s.safe = last
 	}
 	return nil
@@ -122,6 +124,33 @@ func (s *file) create() error {
 	if err := errors.Join(err, commitAgain(db), db.Close()); err != nil {
 		return err
 	}
+	return s.moveIn(fresh)
+}
+
+// Replace implements ordered.Replaceable. It keeps the damaged file under another name.
+func (s *file) Replace(with ordered.Store) error {
+	fresh := s.path + ".mended"
+	defer os.Remove(fresh + ".lock")
+	if err := errors.Join(os.RemoveAll(fresh), Open(fresh).Update(ordered.CopyOf(with))); err != nil {
+		return err
+	}
+	keep := os.Link // which not every file system can
+	if info, err := os.Stat(s.path); err == nil && info.IsDir() {
+		keep = os.Rename
+	}
+	_ = keep(s.path, fmt.Sprintf("%s.damaged-%d", s.path, time.Now().Unix()))
+	return s.moveIn(fresh)
+}
+
+// Erase implements ordered.Replaceable. It works on a full disk.
+func (s *file) Erase() error {
+	if err := os.Remove(s.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (s *file) moveIn(fresh string) error {
 	if err := os.Rename(fresh, s.path); err != nil {
 		return err
 	}

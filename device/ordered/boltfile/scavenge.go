@@ -11,16 +11,16 @@ import (
 )
 
 // Scavenge implements ordered.Scavenger. It takes each page for a leaf, whatever its head or the tree says, and believes only checksums.
-func (s *file) Scavenge(visit func(key, value []byte)) {
-	const leastPage, headSize, elementSize = 4096, 16, 16
+func (s *file) Scavenge(visit func(key, value []byte)) error {
+	const leastPage = 4096
 	f, err := os.Open(s.path)
 	if err != nil {
-		return
+		return err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
-		return
+		return err
 	}
 	size := info.Size()
 	for page := int64(0); page < size; page += leastPage {
@@ -39,4 +39,5 @@ func (s *file) Scavenge(visit func(key, value []byte)) {
 			}
 		}
 	}
+	return nil
 }

@@ -20,6 +20,7 @@ type transaction struct {
 	tx      *bolt.Tx
 	rows    *bolt.Bucket
 	changes int
+	reached *leaves
 }
 
 func (t *transaction) close() {
@@ -64,6 +65,7 @@ func (t *transaction) seek(key []byte, back bool) cursor {
 	defer abortOnPanic()
 	after, before := cursor{Cursor: t.rows.Cursor()}, cursor{Cursor: t.rows.Cursor()}
 	if key != nil {
+		t.checkLeaves(key, key, 0)
 		if after.key, after.value = checked(after.Seek(key)); !back && after.key != nil && bytes.Equal(after.key, key) {
 			return after
 		}
@@ -77,7 +79,7 @@ func (t *transaction) seek(key []byte, back bool) cursor {
 	if key != nil && (before.key != nil && bytes.Compare(before.key, key) >= 0 || after.key != nil && bytes.Compare(after.key, key) < 0) {
 		panic("rows are out of order")
 	}
-	if back {
+	if t.checkLeaves(before.key, after.key, 0); back {
 		return before
 	}
 	return after
@@ -94,12 +96,14 @@ func (c *cursor) back() {
 	}
 }
 
-func (c *cursor) step(back bool) {
+func (t *transaction) step(c *cursor, back bool) {
 	defer abortOnPanic()
-	if back {
+	if from := c.key; back {
 		c.back()
+		t.checkLeaves(c.key, from, 0)
 	} else {
 		c.key, c.value = checked(c.Next())
+		t.checkLeaves(from, c.key, 0)
 	}
 }
 
@@ -118,7 +122,7 @@ func (t *transaction) Ascend(from, to []byte) iter.Seq2[[]byte, []byte] {
 			if changes := t.changes; !yield(c.key, c.value) {
 				return
 			} else if t.changes == changes {
-				c.step(false)
+				t.step(&c, false)
 			} else {
 				c = t.seek(append(slices.Clip(c.key), 0), false)
 			}
@@ -132,7 +136,7 @@ func (t *transaction) Descend(from, to []byte) iter.Seq2[[]byte, []byte] {
 			if changes := t.changes; !yield(c.key, c.value) {
 				return
 			} else if t.changes == changes {
-				c.step(true)
+				t.step(&c, true)
 			} else {
 				c = t.seek(c.key, true)
 			}
@@ -150,7 +154,10 @@ func (t *transaction) Put(key, value []byte) {
 
 func (t *transaction) Delete(key []byte) {
 	if t.Get(key) != nil {
-		t.change(func() error { return t.rows.Delete(key) })
+		t.change(func() error {
+			t.checkLeaves(key, key, 1) // bbolt may join the leaf to the next
+			return t.rows.Delete(key)
+		})
 	}
 }
 

@@ -2,6 +2,8 @@ package orderedtest
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"sync"
 )
 
@@ -34,6 +36,11 @@ func (p *Pages) Unlock() { p.mu.Unlock() }
 func (p *Pages) Read(number uint64) ([]byte, error) {
 	p.Reads++
 	return bytes.Clone(p.Stored[number]), p.fail("read")
+}
+
+// Numbers implements ordered.Pages.
+func (p *Pages) Numbers() ([]uint64, error) {
+	return slices.Sorted(maps.Keys(p.Stored)), p.fail("read")
 }
 
 // Write implements ordered.Pages.

@@ -56,8 +56,11 @@ type point struct {
 	y []byte
 }
 
+// Room is how many bytes frames can carry, once a text's base64 is decoded.
+const Room = maxParts * largePart
+
 // Fits reports whether frames can carry a text.
-func Fits(text string) bool { return len(text) <= maxPlain || len(pack(text)) <= maxParts*largePart }
+func Fits(text string) bool { return len(text) <= maxPlain || len(pack(text)) <= Room }
 
 // NewFountain prepares a text to be shown.
 func NewFountain(text string) (*Fountain, error) {

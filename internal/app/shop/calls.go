@@ -157,6 +157,9 @@ func (s *Service) pay(c *call) (_ any, err error) {
 	if err := cmp.Or(member.CheckID(in.ID), checkAmount(in.Amount), err); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(c.Context(), client.FetchTimeout)
+	defer cancel()
+	s.own.Ask(ctx, s.Client, &draft)
 	draft.Amount = in.Amount
 	return s.save(c, in.ID, draft)
 }

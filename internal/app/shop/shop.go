@@ -70,7 +70,6 @@ func (s *Service) synced(err error) {
 	} else if now.Failure != was.Failure {
 		slog.Info("the device has synced again")
 	}
-	s.turns.later(func(a member.Account) { _ = a.Listen(s.Webhook != nil) }, nil) // in case the table was lost; the next sync tries again
 	s.news.ring()
 }
 

@@ -1,16 +1,14 @@
 package steward
 
 import (
-	"context"
 	"fmt"
 	"strings"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file has what an import adds when its members bring balances.
+// This file checks that the balances which an import brings add up.
 
 // Examples is how many lines a message lists before it sums up the rest.
 const Examples = 10
@@ -52,36 +50,8 @@ func (orders Orders) checkBooks() error {
 		whole = whole && a.Books == books && (books == protocol.Books{} || a.First == uint64(len(members)))
 		members = append(members, a.Openings...)
 	}
-	if debts, credits := protocol.SumBalances(members); !whole || debts != credits || protocol.BooksOf(members) != books {
+	if debts, credits := protocol.SumBalances(members); !whole || debts != credits || protocol.BooksOf(members, books.Ref) != books {
 		return protocol.Errorf(protocol.Unbalanced, "these orders are not one whole list whose balances add up to zero; have the import drafted again")
-	}
-	return nil
-}
-
-// isUsed reports whether anything has been done under a name.
-func isUsed(ctx context.Context, reader client.Reader, name protocol.ShortHash) (bool, error) {
-	view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryReference, Cursor: name[:]})
-	return err == nil && view.Reference != nil && *view.Reference != protocol.Reference{}, err
-}
-
-// Begun reports whether the ledger has some of these very balances, from whichever import.
-func (list MemberList) Begun(ctx context.Context, reader client.Reader) (bool, error) {
-	if books := protocol.BooksOf(list.Members); books != (protocol.Books{}) {
-		return isUsed(ctx, reader, books.PartName(0))
-	}
-	return false, nil
-}
-
-// AwaitCredits returns once the ledger has paid the balances above zero, of orders that have all been carried out.
-// It pays some in each block, and an idle committee makes few, so this sends it an order that does nothing for as long as that takes.
-func (orders Orders) AwaitCredits(ctx context.Context, c *client.Client, reader client.Reader) error {
-	for last := orders[len(orders)-1]; last.Action.Books != (protocol.Books{}); {
-		if paid, err := isUsed(ctx, reader, last.Action.Books.EndName()); paid || err != nil {
-			return err
-		}
-		if answer, err := c.SubmitOrder(ctx, last); answer == nil {
-			return err
-		}
 	}
 	return nil
 }

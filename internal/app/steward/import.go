@@ -46,6 +46,7 @@ type Import struct {
 	Expires protocol.Time
 	// Invite makes those keys invitations.
 	Invite bool
+	Ref    string // as in protocol.Books
 }
 
 func (m Import) movesIn() bool {
@@ -55,7 +56,7 @@ func (m Import) movesIn() bool {
 // Orders returns the import's orders, unsigned.
 func (m Import) Orders() (orders Orders) {
 	const rest = 256 // of an opening with all its devices
-	first, part := 0, protocol.Action{Kind: protocol.OpenAccounts, Books: protocol.BooksOf(m.Members)}
+	first, part := 0, protocol.Action{Kind: protocol.OpenAccounts, Books: protocol.BooksOf(m.Members, m.Ref)}
 	if m.movesIn() {
 		part.Kind = protocol.MoveIn
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/table"
@@ -24,7 +25,11 @@ type LimitChanges []LimitChange
 
 // ParseLimits reads a table with the columns account and limit.
 func ParseLimits(file []byte) (rows LimitChanges, err error) {
-	source, err := table.Open(file, accountColumn, limitColumn)
+	columns := []table.Column{accountColumn, limitColumn, {Name: "balance"}} // A report's CSV has amounts on both sides of the limit.
+	for _, report := range protocol.ReportSpecs {
+		columns = append(columns, table.Column{Name: strings.ToLower(report.Amount), Expects: table.AnyNumbers})
+	}
+	source, err := table.Open(file, columns...)
 	if err != nil {
 		return nil, err
 	}

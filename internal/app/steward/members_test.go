@@ -2,6 +2,7 @@ package steward_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,5 +56,29 @@ func BenchmarkReadingAWholeCooperative(b *testing.B) {
 	}
 	for b.Loop() {
 		fixture.Must(steward.ParseMembers(file))
+	}
+}
+
+func TestAnAmountThatACommaMayHaveCutIsRefusedButNumbersSideBySideAreNot(t *testing.T) {
+	for file, isCut := range map[string]bool{
+		"name,limit,balance\nAda,1,000.00":                                              true,
+		"name,limit,member_no\nAda,1,250.00":                                            true,
+		"name,limit,member_no\nAda,1,000":                                               true,
+		"name,balance,limit,village\nAda,1,250.00,2000\nBen,-1,250.00,2000":             true,
+		"name,limit,balance,member_no\nAda,500,120.5,17\nBen,500,-120.5,018":            false,
+		"name,balance,limit,member_no\nAda,120,500,17\nBen,-120,500,018":                false,
+		"member_no,balance,limit,name\n1,120,500.00,Ada\n2,-120,500.00,Ben":             false,
+		"account,limit,name\n10000119,1,250.00":                                         true,
+		"account,name,balance,limit,credit_left,last_used\n10000119,Ada,-95,600,120.5,": false,
+	} {
+		_, err := steward.ParseMembers([]byte(file))
+		if strings.HasPrefix(file, "account") {
+			_, err = steward.ParseLimits([]byte(file))
+		}
+		if isCut {
+			require.ErrorContains(t, err, "line 2: 1,", file)
+		} else {
+			require.NoError(t, err, file)
+		}
 	}
 }

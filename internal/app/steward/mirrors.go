@@ -10,15 +10,17 @@ import (
 
 const mirrorAdvice = "wait for it, or give up its blocks with --without-mirrors"
 
-// checkMirrorsAnswer refuses while some node has a mirror that no node reaches.
+// checkMirrorsAnswer refuses while some node has a mirror that only liars may have reached.
 func (a Archives) checkMirrorsAnswer() error {
 	for _, r := range a.reports {
 		if r.Frozen == nil {
 			continue
 		}
 		for address := range r.Frozen.Mirrors {
-			if !slices.ContainsFunc(a.reports, func(r report) bool { return r.Frozen != nil && r.Frozen.Mirrors[address] != nil }) {
-				return protocol.Errorf(protocol.Unavailable, "%s has a mirror at %.80q, which no node reaches; "+mirrorAdvice, r.node.Name, address)
+			reaching := slices.DeleteFunc(slices.Clone(a.reports), func(r report) bool { return r.Frozen == nil || r.Frozen.Mirrors[address] == nil })
+			if f := a.Roster.Committee().F(); len(reaching) <= f {
+				return protocol.Errorf(protocol.Unavailable, "%s has a mirror at %.80q, and it takes %d nodes that name it so in config.json and reach it, not %d; "+mirrorAdvice,
+					r.node.Name, address, f+1, len(reaching))
 			}
 		}
 	}

@@ -155,12 +155,26 @@ func PlanRecovery(ctx context.Context, transport client.Transport, roster *proto
 func (a Archives) showHandover(ctx context.Context, transport client.Transport) {
 	epoch := a.Roster.Epoch()
 	isLast := func(b protocol.Base) bool { return b.Outcome == a.Roster.EpochID(epoch) }
-	askEach(ctx, a.reports, func(ctx context.Context, r report) (err error) {
+	outgoing := askEach(ctx, a.outgoing(), func(ctx context.Context, node protocol.Node) report {
+		r := report{node: node}
+		status, _ := transport.Status(ctx, node, epoch)
+		_ = json.Unmarshal([]byte(status.Health), &r) // A node that fails is not frozen.
+		return r
+	})
+	askEach(ctx, append(outgoing, a.reports...), func(ctx context.Context, r report) (err error) {
 		if r.Epoch < epoch && r.Frozen != nil && slices.ContainsFunc(r.Frozen.Bases, isLast) {
 			_, err = transport.Submit(ctx, r.node, a.Roster.HandoversSince(epoch - 1)[0].Evidence(a.Roster.Ledger), epoch)
 		}
 		return err // The next survey shows whether it helped.
 	})
+}
+
+// outgoing returns the nodes that left at the last handover, if they may alone have its block.
+func (a Archives) outgoing() []protocol.Node {
+	if !a.MayLackHandover() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(a.Roster.CommitteeOf(a.Roster.Epoch()-1).Nodes), func(n protocol.Node) bool { return a.Roster.Committee().Index(n.Key) >= 0 })
 }
 
 // plan returns the action that goes on from the lowest state which every node can reach, and so has all of their blocks.
@@ -222,6 +236,9 @@ func (a Archives) commonBase() (protocol.Base, error) {
 	}
 	const advice = "Try again, or leave a node out with --without NAME"
 	if a.MayLackHandover() {
+		for _, node := range a.outgoing() {
+			obstacles.add(node, fmt.Sprintf("left then and may have its block, so must be running, after `tallyline-node freeze %d`", a.Roster.Epoch()-1))
+		}
 		return protocol.Base{}, protocol.Errorf(protocol.Unavailable, `the nodes are not ready. %s. Read "If a handover is lost" in the runbook`, obstacles)
 	} else if len(obstacles) > 0 {
 		return protocol.Base{}, protocol.Errorf(protocol.Unavailable, "the nodes are not ready. %s. "+advice, obstacles)

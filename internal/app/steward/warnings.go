@@ -14,8 +14,17 @@ func (orders Orders) Warnings(ctx context.Context, reader client.Reader, roster 
 	action := orders[0].Action // Only imports and lists of limits have more, and they have previews of their own.
 	if _, _, once := action.Identity(); once && !action.Kind.Opens() {
 		return usedReference(ctx, reader, action)
+	} else if action.Kind == protocol.UndoMove {
+		return nothingToUndo(ctx, reader)
 	}
 	return LeftOpen(ctx, reader, roster, action)
+}
+
+func nothingToUndo(ctx context.Context, reader client.Reader) ([]protocol.Sentence, error) {
+	if totals, err := reader.Overview(ctx); err != nil || totals.RowsAwaited > 0 {
+		return nil, err
+	}
+	return []protocol.Sentence{{"This order will be refused: no import of balances is unfinished."}}, nil
 }
 
 func usedReference(ctx context.Context, reader client.Reader, action protocol.Action) ([]protocol.Sentence, error) {

@@ -14,6 +14,8 @@ type Column struct {
 	Also   []string
 	Needed bool
 	Amount bool // its cells are amounts
+	// Expects says which numbers are believed here, though they could be the end of an amount in the cell before.
+	Expects Numbers
 }
 
 // A header is a line, read as headings.

@@ -104,6 +104,7 @@ func (t *Table) checkTitle(title string) error {
 // Each calls take for every row that has something in it. An error of take's comes back with the line's number.
 func (t *Table) Each(take func(Row) error) error {
 	for rows, found := newReader(t.body, t.separator), false; ; {
+		start := rows.InputOffset()
 		cells, err := rows.Read()
 		if garbled, is := errors.AsType[*csv.ParseError](err); is {
 			return Refuse(t.above+garbled.StartLine, "a quotation mark is out of place; put the whole cell between quotation marks, and double those inside it")
@@ -119,29 +120,13 @@ func (t *Table) Each(take func(Row) error) error {
 			continue
 		}
 		line, _ := rows.FieldPos(0)
-		if found, err = true, t.checkWidth(cells); err == nil {
+		if found, err = true, t.checkPlaces(cells, t.body[start:rows.InputOffset()]); err == nil {
 			err = take(Row{t.above + line, cells, t})
 		}
 		if err != nil {
 			return Refuse(t.above+line, "%v", err)
 		}
 	}
-}
-
-// checkWidth refuses a row whose cells may have slipped into other columns. Empty cells at its end do no harm, unless an amount was cut in two.
-func (t *Table) checkWidth(cells []string) error {
-	width := len(t.Headings)
-	isCut := func(c Column) bool {
-		at, found := t.places[c.Name]
-		return found && c.Amount && isAmount(cells[at]+string(t.separator)+cells[at+1]) && cells[at+1] != ""
-	}
-	switch {
-	case len(cells) < width:
-		return fmt.Errorf("it has %d of the %d cells that the headings name; fill it out, or remove it", len(cells), width)
-	case len(cells) > width && (!isBlank(cells[width:]) || slices.ContainsFunc(t.columns, isCut)):
-		return fmt.Errorf("it has %d cells, and the headings name %d; put a cell that contains %q between quotation marks", len(cells), width, t.separator)
-	}
-	return nil
 }
 
 func newReader(text string, separator rune) *csv.Reader {

@@ -45,6 +45,9 @@ func TestAFileAsItIsReallySavedReadsLikeACleanOne(t *testing.T) {
 		"the exact heading": "credit limit,name,limit\n1,Viña,1250.50\n2,Mill,7\n",
 		"empty columns":     ",name,limit,,\n,Viña,1250.50,,\n,Mill,7,,\n",
 		"trailing commas":   "name,limit\nViña,1250.50,\nMill,7,\n",
+		"numbers beside":    "name,limit,plot\nViña,1250.50,250\nMill,\"7\",50\n",
+		"numbers before":    "name,hours,limit,note\nViña,40,1250.50,\nMill,40,7,paid\n",
+		"no thousands":      "name,year,gross,limit,tax\nViña,2027,900.00,1250.50,9\nMill,0,500.00,7,0\n",
 		"two sheets":        "name,limit\nViña,1250.50\nname,limit\nMill,7\n",
 	} {
 		rows, err := read(file)
@@ -55,17 +58,23 @@ func TestAFileAsItIsReallySavedReadsLikeACleanOne(t *testing.T) {
 
 func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 	for file, want := range map[string]string{
-		"":                                       "must name the columns name and limit",
-		"PK\x03\x04\x00":                         "save it as CSV",
-		"name,limit\n\n":                         "no rows",
-		"Members\nname,credit\nMill,7":           "line 2: no column is called limit",
-		"name,limit,Limit\nMill,7,8":             "line 1: two columns are called limit",
-		"Ada,5\nname,limit\nZoe,7":               "line 1: it looks like a row",
-		"Title\n\nname,limit\n\nMill,\"1,500\"":  `line 5: "1,500" could be thousands or decimals`,
-		"name,limit\nMill,1,250.00":              "line 2: it has 3 cells",
-		"name,limit,village\nMill,1,250.00,":     "line 2: it has 4 cells",
-		"name,number,limit\nMill,7":              "line 2: it has 2 of the 3 cells",
-		"name,limit,note\nMill,7,\"big\nAda,5,x": "line 2: a quotation mark",
+		"":                                            "must name the columns name and limit",
+		"PK\x03\x04\x00":                              "save it as CSV",
+		"name,limit\n\n":                              "no rows",
+		"Members\nname,credit\nMill,7":                "line 2: no column is called limit",
+		"name,limit,Limit\nMill,7,8":                  "line 1: two columns are called limit",
+		"Ada,5\nname,limit\nZoe,7":                    "line 1: it looks like a row",
+		"Title\n\nname,limit\n\nMill,\"1,500\"":       `line 5: "1,500" could be thousands or decimals`,
+		"name,limit\nMill,1,250.00":                   "line 2: it has 3 cells",
+		"name,limit,village\nMill,1,250.00,":          "line 2: it has 4 cells",
+		"name,limit,note\nMill,1,250.00":              "line 2: 1,250.00 could be one amount or two cells",
+		"name,limit,,\nAda,5,,\nMill,1,250,":          "line 3: 1,250 could be",
+		"name,limit,note\nMill, 12, 50":               "line 2: 12,50 could be",
+		"name,limit,note\nMill,1,250.00 EUR":          "line 2: 1,250.00 EUR could be",
+		"name,gross,limit,note\nMill,1,250.00,900.00": "line 2: 1,250.00 could be",
+		"name,Limit,plot\nMill,500,12":                `save the column "Limit" with two decimals`,
+		"name,number,limit\nMill,7":                   "line 2: it has 2 of the 3 cells",
+		"name,limit,note\nMill,7,\"big\nAda,5,x":      "line 2: a quotation mark",
 	} {
 		_, err := read(file)
 		fixture.WantCode(t, err, table.BadCSV)

@@ -134,16 +134,19 @@ func (a *app) await(names []bundle.Digest, proposer peer.ID, round int32) bool {
 	if a.pacer.behind { // The round is over, and a liar could make it wait in each of those that it proposed in.
 		patience = 0
 	}
+	lost := func() bool {
+		return a.config.Witness.against(turn{a.consensus.Height, round}) > a.config.Chain.Faults()
+	}
 	// What an honest peer holds is sure to come, and the next proposer would only name it again.
-	if !waiting.Gather(a.ctx, names, proposer, patience) &&
-		(patience == 0 || !waiting.Vouched(names) || !waiting.Gather(a.ctx, names, proposer, limits.Vouched)) {
+	if !waiting.Gather(a.ctx, names, proposer, patience, lost) &&
+		(patience == 0 || lost() || !waiting.Vouched(names) || !waiting.Gather(a.ctx, names, proposer, limits.Vouched, lost)) {
 		return false
 	}
 	for !a.pacer.stuck(round) {
 		if fair, wait := waiting.Judge(names); fair {
 			return wait <= time.Since(began) || wake.Sleep(a.ctx, wait-time.Since(began))
 		}
-		if time.Since(began) > patience || !wake.Sleep(a.ctx, judgeAgainAfter) {
+		if time.Since(began) > patience || lost() || !wake.Sleep(a.ctx, judgeAgainAfter) {
 			return false
 		}
 	}

@@ -245,24 +245,30 @@ func (p *pacer) patience(usual time.Duration, round int32) time.Duration {
 	return usual + p.extra(round)
 }
 
-// isAbsent reports whether a node has sent no vote in time for a whole lap, or has kept proposing late. The other
-// honest nodes are then sure to be skipping it too.
+// isAbsent reports whether a node has sent no vote in time for a whole lap, has kept proposing late, or has been caught lying. The other
+// honest nodes are then likely to be skipping it too.
 func (p *pacer) isAbsent(id peer.ID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.prompt[id]+int64(len(p.ring)) <= p.overdue || time.Now().Before(p.conduct[id].tardy)
+	return p.prompt[id]+int64(len(p.ring)) <= p.overdue || time.Now().Before(p.conduct[id].tardy) || p.isCaught(id)
 }
 
-// laggards is at most f nodes, those that have been silent longest first.
+func (p *pacer) isCaught(id peer.ID) bool { return p.caught != nil && p.caught(id) }
+
+// laggards is at most f nodes, those that have been silent longest first, and then liars.
 func (p *pacer) laggards() []peer.ID {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.age()
 	laggards := slices.DeleteFunc(slices.Clone(p.ring), func(id peer.ID) bool {
-		return id == p.self || p.prompt[id] >= p.overdue && time.Now().After(p.conduct[id].skipped) && (p.caught == nil || !p.caught(id))
+		return id == p.self || p.prompt[id] >= p.overdue && time.Now().After(p.conduct[id].skipped) && !p.isCaught(id)
 	})
-	slices.SortStableFunc(laggards, func(a, b peer.ID) int {
-		return cmp.Compare(min(p.prompt[a], p.overdue), min(p.prompt[b], p.overdue))
-	})
+	rank := func(id peer.ID) int64 {
+		if p.isCaught(id) {
+			return 2 * min(p.prompt[id], p.overdue)
+		}
+		return 2*min(p.prompt[id], p.overdue) + 1
+	}
+	slices.SortStableFunc(laggards, func(a, b peer.ID) int { return cmp.Compare(rank(a), rank(b)) })
 	return laggards[:min(len(laggards), (len(p.ring)-1)/3)]
 }

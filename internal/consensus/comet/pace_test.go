@@ -109,6 +109,16 @@ func TestAProposerThatWasCaughtLyingIsSkipped(t *testing.T) {
 	}
 }
 
+func TestALiarIsPassedOverAtOnceAndBeforeANodeThatMissedOneTurn(t *testing.T) {
+	ring := []peer.ID{{0}, {1}, {2}, {3}}
+	p := newPacer(ring, 1, ring[0], time.Second)
+	p.caught = func(id peer.ID) bool { return id == ring[2] }
+	p.skip(ring[1])
+	require.Equal(t, ring[2:3], p.laggards())
+	require.True(t, p.isAbsent(ring[2]))
+	require.False(t, p.isAbsent(ring[1]))
+}
+
 func TestAProposerThatIsAlwaysJustInTimeIsSkippedForLongerAndLonger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ring := []peer.ID{{0}, {1}, {2}, {3}}

@@ -303,4 +303,6 @@ func (b *transport) TryBroadcast(e p2p.Envelope)        { b.BroadcastAsync(e) }
 func (b *transport) StopPeerForError(p p2p.Peer, _ any) { p.(*session).link.Close() }
 
 // Peers is asked only in order to rank them, which a fixed committee has no use for.
-func (b *transport) Peers() p2p.IPeerSet { return p2p.NewPeerSet() }
+func (b *transport) Peers() p2p.IPeerSet { return noPeers }
+
+var noPeers = p2p.NewPeerSet()

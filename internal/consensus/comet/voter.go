@@ -10,6 +10,10 @@
 //
 // follow.go catches up with peers, report.go and witness.go hold what a starting node can prove from them, and
 // workarounds.go makes up for faults in CometBFT.
+//
+// Upgrading CometBFT takes more than a new version number. Read its changes against filter.go and workarounds.go.
+// Also recheck IngestVerifiedBlock, which CometBFT calls experimental and follow.go uses; replaceWAL, which sets an
+// unexported field; and leap.go, which fires a timeout early.
 package comet
 
 import (
@@ -99,7 +103,7 @@ type timedLog struct {
 	tempo *tempo.Meter
 }
 
-func (l timedLog) SaveVote(record []byte) error {
+func (l timedLog) SaveVote(record []byte) (first bool, err error) {
 	defer func(began time.Time) { l.tempo.Flushed(time.Since(began)) }(time.Now())
 	return l.Log.SaveVote(record)
 }
@@ -141,7 +145,7 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 		},
 		beforeInput: func() {
 			v.Host.AwaitDelivery(ctx)
-			v.pacer.keepUp(v.leftBehind())
+			v.pacer.keepUp(v.leftBehind(turn{v.consensus.Height, v.consensus.Round}))
 		},
 	})
 	recalled = v.resume(sign)
@@ -162,11 +166,11 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	return recalled
 }
 
-// leftBehind reports whether f+1 peers, and so an honest one, have left this node's round. It runs on the consensus goroutine.
-func (v *Voter) leftBehind() bool {
+// leftBehind reports whether f+1 peers, and so an honest one, are in a later round of a turn's height.
+func (v *Voter) leftBehind(at turn) bool {
 	ahead := 0
 	v.transport.each(func(s *session) {
-		if s.height.Load() == v.consensus.Height && s.round.Load() > v.consensus.Round {
+		if s.height.Load() == at.height && s.round.Load() > at.round {
 			ahead++
 		}
 	})
@@ -240,6 +244,7 @@ func (v *Voter) work(ctx context.Context) {
 	v.Mempool.Start(ctx, v.Go)
 	v.Go(func() { v.hurry(ctx) })
 	v.Go(func() { v.leap(ctx) })
+	v.Go(func() { v.leaveDeserted(ctx) })
 	v.Go(func() { v.Mempool.Flood(ctx, v.Parts.Flood) })
 	var followers sync.WaitGroup
 	for id, ahead := range v.ahead {

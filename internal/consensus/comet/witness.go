@@ -87,6 +87,18 @@ func (w *Witness) foundCommit(commit *types.Commit) {
 	}
 }
 
+// against counts the peers that have voted for no block in a turn, or have gone on to a later round. Once they are more than f, it cannot succeed.
+func (w *Witness) against(at turn) (peers int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id, vote := range w.latest {
+		if id != w.self && vote.Height == at.height && (vote.Round > at.round || vote.Round == at.round && len(vote.BlockID.Hash) == 0) {
+			peers++
+		}
+	}
+	return peers
+}
+
 // LatestVote returns nil if no vote of the node has been seen.
 func (w *Witness) LatestVote(id peer.ID) *cmtproto.Vote {
 	w.mu.Lock()

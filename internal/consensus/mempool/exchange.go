@@ -34,10 +34,11 @@ const (
 // bundles that it holds, whoever made them. Those announcements acknowledge the bundles, and show which are available.
 // A new link starts from them, so only what the peer lacks is sent again.
 type exchange struct {
-	mesh  *peer.Mesh
-	log   *blocklog.Log
-	lanes *lanes
-	fail  func(error)
+	mesh    *peer.Mesh
+	log     *blocklog.Log
+	lanes   *lanes
+	fail    func(error)
+	inspect func(peer.ID, []byte) // may be nil
 
 	contacts map[peer.ID]*contact
 
@@ -50,6 +51,7 @@ type contact struct {
 	index     int
 	allowance *rate.Limiter // in bytes
 	bundles   *rate.Limiter
+	samples   *rate.Limiter
 	lane      atomic.Pointer[peer.Link] // on which it sends its bundles
 
 	fetching  bool
@@ -100,6 +102,7 @@ func newExchange(mesh *peer.Mesh, l *lanes, nodes []peer.ID, fail func(error)) *
 				id: id, index: index,
 				allowance: rate.NewLimiter(peerBytesPerSecond, 2*peer.MaxMessage),
 				bundles:   rate.NewLimiter(bundlesPerSecond, bundle.MaxWaiting.Bundles),
+				samples:   rate.NewLimiter(samplesPerSecond, 1),
 			}
 		}
 	}
@@ -218,6 +221,7 @@ func (x *exchange) receive(link *peer.Link) {
 		if !ok || b.Lane != from.index || !x.awaitRoom(ctx, b) {
 			return
 		}
+		x.sample(from, b)
 		x.check(x.lanes.add(b))
 	}
 }

@@ -40,7 +40,7 @@ type asked struct {
 // gather waits until the block log holds all the bundles named, fetching those it lacks, and reports false if
 // that takes longer than patience. The proposer, if there is one, is taken to hold them all. Meanwhile it asks for the later
 // ones too, unless the log holds more of those than would fill a block.
-func (x *exchange) gather(ctx context.Context, names, later []bundle.Digest, proposer peer.ID, patience time.Duration) bool {
+func (x *exchange) gather(ctx context.Context, names, later []bundle.Digest, proposer peer.ID, patience time.Duration, inVain func() bool) bool {
 	missing, stored := x.log.Missing(names)
 	if len(missing) == 0 {
 		return true
@@ -67,6 +67,9 @@ func (x *exchange) gather(ctx context.Context, names, later []bundle.Digest, pro
 			later = nil
 		}
 		x.share(ctx, slices.Concat(missing, later), proposer, time.Since(began) > hedgeAfter, fits, answered)
+		if inVain != nil && inVain() {
+			return false
+		}
 	}
 	return true
 }
@@ -115,6 +118,7 @@ func (x *exchange) fetch(ctx context.Context, from *contact, names []bundle.Dige
 				x.debit(proposer, len(data))
 			}
 			x.check(x.log.Store(b))
+			x.sampleFetched(b)
 			useful = true
 		}
 	}

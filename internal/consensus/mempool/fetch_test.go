@@ -31,7 +31,7 @@ func TestAMissingBundleIsAskedOfPeersThatDoNotAnnounceIt(t *testing.T) {
 
 	x := asker.Engine.Voter().Mempool
 	c.Await("only the liar seems to hold it", func() bool { return !x.MayHold(1, wanted.Digest) })
-	require.True(t, x.Gather(t.Context(), []bundle.Digest{wanted.Digest}, liar.ID(), committee.Patience))
+	require.True(t, x.Gather(t.Context(), []bundle.Digest{wanted.Digest}, liar.ID(), committee.Patience, nil))
 }
 
 // However much time there is to fetch it, what a proposal names beyond a block's worth is not stored.
@@ -53,7 +53,7 @@ func TestAProposalIsFetchedNoFurtherThanABlockHolds(t *testing.T) {
 	committee.Sequence(c.Nodes[:3]...)
 
 	asker, names := c.Nodes[0].Engine.Voter(), slices.Collect(maps.Keys(hoard))
-	require.False(t, asker.Mempool.Gather(t.Context(), names, liar.ID(), committee.Patience))
+	require.False(t, asker.Mempool.Gather(t.Context(), names, liar.ID(), committee.Patience, nil))
 	require.Equal(t, bundle.MaxBlock.Bytes+bundle.Max.Bytes, asker.Blocks.LoadOf(names).Bytes)
 }
 

@@ -27,8 +27,9 @@ type Config struct {
 	Log        *blocklog.Log
 	Outbox     *Outbox
 	Tempo      *tempo.Meter
-	DiskFailed func(error)        // is told when the log cannot be written
-	Caught     func(peer.ID) bool // says whether a peer has lately been proved to lie; may be nil
+	DiskFailed func(error)                         // is told when the log cannot be written
+	Caught     func(peer.ID) bool                  // says whether a peer has lately been proved to lie; may be nil
+	Inspect    func(maker peer.ID, command []byte) // see sample.go; may be nil
 }
 
 // A Mempool is one node's bundles that are not yet in a block, and the exchange of them with its peers.
@@ -46,7 +47,9 @@ func New(c Config) *Mempool {
 	if c.Caught != nil {
 		p.caught = func(lane int) bool { return lane != p.self && c.Caught(c.Nodes[lane]) }
 	}
-	return &Mempool{c.Nodes, c.Log, c.Outbox, p, newExchange(c.Mesh, p, c.Nodes, c.DiskFailed)}
+	x := newExchange(c.Mesh, p, c.Nodes, c.DiskFailed)
+	x.inspect = c.Inspect
+	return &Mempool{c.Nodes, c.Log, c.Outbox, p, x}
 }
 
 // Start exchanges bundles with peers until ctx ends, on goroutines that spawn starts.
@@ -91,16 +94,16 @@ func (m *Mempool) Store(bundles []*bundle.Bundle) (names []bundle.Digest) {
 	return names
 }
 
-// Gather fetches the bundles that the log lacks, and reports false if that takes longer than patience.
-// The proposer, if there is one, is taken to hold them all.
-func (m *Mempool) Gather(ctx context.Context, names []bundle.Digest, proposer peer.ID, patience time.Duration) bool {
-	return m.exchange.gather(ctx, names, nil, proposer, patience)
+// Gather fetches the bundles that the log lacks, and reports false if that takes longer than patience, or once inVain,
+// which may be nil, says that they are no longer awaited. The proposer, if there is one, is taken to hold them all.
+func (m *Mempool) Gather(ctx context.Context, names []bundle.Digest, proposer peer.ID, patience time.Duration, inVain func() bool) bool {
+	return m.exchange.gather(ctx, names, nil, proposer, patience, inVain)
 }
 
 // GatherDecided is Gather for decided blocks. Its fetches also ask for later, the bundles of the decided blocks that
 // follow, but it does not wait for those.
 func (m *Mempool) GatherDecided(ctx context.Context, names, later []bundle.Digest, patience time.Duration) bool {
-	return m.exchange.gather(ctx, names, later, peer.ID{}, patience)
+	return m.exchange.gather(ctx, names, later, peer.ID{}, patience, nil)
 }
 
 // Keep is the block log's Keep. What that must copy counts against the proposer, who may name any old bundles.

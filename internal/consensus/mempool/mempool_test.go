@@ -384,6 +384,16 @@ func TestALiarsLaneIsSlowedButNotShutOut(t *testing.T) {
 	})
 }
 
+func TestNobodyWaitsForWhatAKnownLiarHasWithheld(t *testing.T) {
+	p := lanesOfSeven(t)
+	p.caught = func(lane int) bool { return lane == 6 }
+	honest, withheld, shared := memlog.BundleIn(1, 1, 100), memlog.BundleIn(6, 1, 100), memlog.BundleIn(6, 1, 101)
+	offer(p, honest, fourPeers...)
+	offer(p, withheld, fourPeers...)
+	offer(p, shared, allPeers...)
+	require.ElementsMatch(t, []*bundle.Bundle{honest, shared}, p.choose(1, false))
+}
+
 func TestAHeightBeginsOnceTheMakerOfAWaitingBundleHasBegunIt(t *testing.T) {
 	p := lanesOfSeven(t)
 	offer(p, memlog.BundleIn(1, 1, 100), 1, 2, 3)

@@ -56,17 +56,23 @@ func (p *lanes) relayed(name bundle.Digest) {
 }
 
 // affordable is a lane's bundles. If its node has been caught lying, it is only as many as the lane has earned, since
-// every node must check and store each. Its devices ask other nodes.
+// every node must check and store each. Nor is it any whose commands a peer would have to fetch. Its devices ask other nodes.
 func (p *lanes) affordable(lane int) []*entry {
 	l := p.all[lane]
 	if len(l.entries) == 0 || !p.caught(lane) {
 		return l.entries
 	}
-	count := 0
-	for left := int(l.earned.Tokens()); count < len(l.entries) && l.entries[count].Load.Bytes <= left; count++ {
-		left -= l.entries[count].Load.Bytes
+	var entries []*entry
+	left := int(l.earned.Tokens())
+	for _, e := range l.entries {
+		if e.Load.Commands > 0 && !p.everywhere(e.Digest) {
+			continue
+		} else if left -= e.Load.Bytes; left < 0 {
+			break
+		}
+		entries = append(entries, e)
 	}
-	return l.entries[:count]
+	return entries
 }
 
 // spendLeeway charges each lane for what it had in a decided block beyond the usual, and a liar's lane for all that it had.

@@ -19,13 +19,9 @@ var (
 
 // A Log makes a vote durable, in one fsync with all that the vote depends on. It is the block log.
 type Log interface {
-	SaveVote(record []byte) error
+	SaveVote(record []byte) (firstInFile bool, err error)
 	LastVote() []byte
 }
-
-// syncEvery is how many votes pass between two syncs of the record's own file. Nothing waits for those. They let the
-// node notice, after a power cut, that damage has cut the log short.
-const syncEvery = 16
 
 // Config is what a Signer needs.
 type Config struct {
@@ -52,9 +48,9 @@ type Signer struct {
 	config   Config
 	file     vfs.File
 	record   Record
-	proposed Position   // the last proposal that was not recorded
-	recorded int        // how many it has, since it was opened
-	synced   chan error // holds the result of the file's last sync, unless one is under way
+	proposed Position // the last proposal that was not recorded
+	recorded int      // how many it has, since it was opened
+	failed   error    // of recording a vote, after which the disk cannot be believed
 
 	// A node that precommitted a block must not vote for a rival at that height without good reason.
 	// Unless that lock was restored after a restart, nothing new is signed at that height.
@@ -70,14 +66,12 @@ func Open(config Config, record Record) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Signer{config: config, file: file, record: record, synced: make(chan error, 1)}
-	s.synced <- nil
-	return s, nil
+	return &Signer{config: config, file: file, record: record}, nil
 }
 
 // Close leaves the last vote durable in the record's own file, so that the next run needs no log to know it.
 func (s *Signer) Close() error {
-	err := <-s.synced
+	err := s.failed
 	if err == nil && s.recorded > 0 {
 		s.record.Logged, s.record.MayPropose = false, s.proposed.Compare(s.record.Last.At) > 0
 		err = cmp.Or(overwriteRecord(s.file, s.record), s.file.SyncData())
@@ -127,32 +121,25 @@ func (s *Signer) permit(b Ballot) error {
 	if b.At.Step == Precommit && b.Block != (Choice{}) {
 		record.Lock, s.lockKnown = b, true
 	}
-	if err := s.save(record); err != nil {
-		return fmt.Errorf("recording a vote: %w", err)
+	if s.failed == nil {
+		s.failed = s.save(record)
 	}
-	s.record = record
+	if s.failed != nil {
+		return fmt.Errorf("recording a vote: %w", s.failed)
+	}
+	s.record, s.recorded = record, s.recorded+1
 	return nil
 }
 
-// save makes a record durable in the log, and then copies it to the file.
+// save makes a record durable in the log, and then copies it to the record's own file. That is synced once for each file
+// of the log, so that a restart knows to look in the log, and notices if that file has gone.
 func (s *Signer) save(record Record) error {
-	if err := s.config.Log.SaveVote(record.encode()); err != nil {
-		return err
+	firstInFile, err := s.config.Log.SaveVote(record.encode())
+	if err == nil {
+		err = overwriteRecord(s.file, record)
 	}
-	if err := overwriteRecord(s.file, record); err != nil {
-		return err
+	if err == nil && (firstInFile || s.recorded == 0) {
+		err = s.file.SyncData()
 	}
-	if s.recorded == 0 { // Until the file is known to say Logged, a restart would not look in the log.
-		if err := s.file.SyncData(); err != nil {
-			return err
-		}
-	} else if s.recorded%syncEvery == 0 {
-		if err := <-s.synced; err != nil {
-			s.synced <- err
-			return err
-		}
-		go func() { s.synced <- s.file.SyncData() }()
-	}
-	s.recorded++
-	return nil
+	return err
 }

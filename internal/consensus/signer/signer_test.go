@@ -147,7 +147,7 @@ func (r *signerRig) voteThrough(top int64) {
 }
 
 func TestAVoteThatOnlyTheLogHasSyncedSurvivesAPowerCut(t *testing.T) {
-	for top := int64(1); top <= syncEvery; top++ {
+	for top := int64(1); top <= 16; top++ {
 		r := newSignerRig(t, Record{})
 		r.voteThrough(top)
 		r.cutPower()
@@ -195,7 +195,7 @@ func TestANodeWhoseLogIsLostInACrashKnowsThatItHasForgotten(t *testing.T) {
 	require.Nil(t, record)
 }
 
-func TestASyncThatFailsInTheBackgroundEndsTheSigning(t *testing.T) {
+func TestAFailedSyncOfTheRecordEndsTheSigning(t *testing.T) {
 	r := newSignerRig(t, Record{})
 	var failing atomic.Bool
 	config := r.config
@@ -208,10 +208,13 @@ func TestASyncThatFailsInTheBackgroundEndsTheSigning(t *testing.T) {
 	var err error
 	r.Signer, err = Open(config, Record{})
 	require.NoError(t, err)
-	for height := range int64(2 * syncEvery) {
+	for height := range int64(memlog.Small.Blocks + 1) {
 		r.sign(height+1, 0, Prevote, 'A', nil)
+		r.decide(height + 1)
 		failing.Store(true)
 	}
+	r.sign(99, 0, Prevote, 'A', syscall.EIO)
+	failing.Store(false)
 	r.sign(100, 0, Prevote, 'A', syscall.EIO)
 	require.ErrorIs(t, r.Close(), syscall.EIO)
 }

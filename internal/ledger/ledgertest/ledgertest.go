@@ -145,7 +145,7 @@ func (c *Committee) Rush() bool {
 // Notices returns the encoded notices of f+1 nodes, as of the last block.
 func (c *Committee) Notices(busy bool, lasted time.Duration) []byte {
 	c.mu.Lock()
-	notice := protocol.Notice{Time: c.ledger.Time(), Began: c.ledger.Time().Add(-protocol.PeriodOf(lasted)), Stopped: c.ledger.LastStop(), Busy: busy}
+	notice := protocol.Notice{Time: c.ledger.Time(), Began: c.ledger.Time().Add(-protocol.PeriodOf(lasted)), Stopped: c.ledger.LastStop(), Busy: busy, Laden: busy}
 	c.mu.Unlock()
 	var all protocol.Notices
 	committee := c.Roster().Committee()

@@ -71,6 +71,11 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 	if err != nil {
 		return nil, false, err
 	}
+	if from.effect == ledger.Retries {
+		if r := a.Pending.latest.answered(command); r != nil {
+			return r, false, nil
+		}
+	}
 	busy := a.charge(command, from)
 	if busy != nil && payee != nil { // Otherwise a payer could keep its receipts out by using up its own allowance.
 		from.holder = *payee

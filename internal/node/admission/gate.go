@@ -33,6 +33,9 @@ const (
 	// A node is crowded if its commands under way fill it to leastCrowded, and with the callers at its door would fill it to
 	// crowdedBacklog. So neither strangers at the door nor a slow committee is enough. It stays so for crowdLingers.
 	leastCrowded, crowdedBacklog, crowdLingers = 0.25, 1.5, 300 * time.Millisecond
+	// A node is laden above ladenAt. In a crowd, its commands then take as long as a device would wait before it sent copies.
+	// It takes leastLaden commands too, or a liar that held up one block would make devices slow to get past it.
+	ladenAt, leastLaden = 0.4, 128
 	// maxRepeats is how many commands that can change nothing may be under way. Anyone who has seen a
 	// command can replay it, so these do not count towards the load, and hold up no caller.
 	maxRepeats = 256
@@ -48,6 +51,8 @@ const (
 	maxStewardReads = 32
 	// slowTurn is how long a member's look-up may take, with its wait, before the node counts as busy.
 	slowTurn = 250 * time.Millisecond
+	// idleAfter is long enough for any device that the lobby has woken to send its query.
+	idleAfter = wokenFor
 	// turnPatience is how long a member's query waits for its turn. Its caller must still be there when it is answered.
 	turnPatience = 5 * time.Second
 )
@@ -84,6 +89,7 @@ type Gate struct {
 	queued    atomic.Pointer[func() int] // see Watch
 	slowAt    atomic.Pointer[time.Time]  // when a look-up last took slowTurn
 	crowdedAt atomic.Pointer[time.Time]
+	ladenAt   atomic.Pointer[time.Time]
 
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
@@ -158,10 +164,25 @@ func (g *Gate) Crowded() bool {
 	return lately(g.crowdedAt.Load())
 }
 
+// Laden reports whether commands have been slow within the last second, because there are many.
+func (g *Gate) Laden() bool {
+	if g.Load.Fullness() > ladenAt && g.Load.UnderWay() >= leastLaden || g.Crowded() {
+		g.ladenAt.Store(new(time.Now().Add(time.Second - crowdLingers)))
+	}
+	return lately(g.ladenAt.Load())
+}
+
 // Busy reports whether refills or reads are waiting, so that a read which can wait should.
 func (g *Gate) Busy() bool { return g.Crowded() || lately(g.slowAt.Load()) || g.Lobby.Busy() }
 
-func lately(at *time.Time) bool { return at != nil && time.Since(*at) < crowdLingers }
+// Idle reports whether neither refills nor look-ups have had to wait for idleAfter.
+func (g *Gate) Idle() bool {
+	return !within(g.crowdedAt.Load(), idleAfter) && !within(g.slowAt.Load(), idleAfter)
+}
+
+func within(at *time.Time, age time.Duration) bool { return at != nil && time.Since(*at) < age }
+
+func lately(at *time.Time) bool { return within(at, crowdLingers) }
 
 // AwaitRoom holds back the hand-ins that come with a query while the node is full. Refusing them at once would send their device to other nodes.
 func (g *Gate) AwaitRoom(ctx context.Context) error {

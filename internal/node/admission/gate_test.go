@@ -31,6 +31,15 @@ func TestWhatChangesNothingGetsFewerBytesAndLeavesPlacesForRetries(t *testing.T)
 	})
 }
 
+func TestAFewCommandsThatAreHeldUpDoNotMakeANodeLaden(t *testing.T) {
+	gate := NewGate()
+	for range leastLaden {
+		require.False(t, gate.Laden())
+		gate.Load.Begin()
+	}
+	require.True(t, gate.Laden())
+}
+
 func TestAStewardHasOnlySoManyReadsUnderWay(t *testing.T) {
 	gate, eve, ben := NewGate(), protocol.PublicKey{1}, protocol.PublicKey{2}
 	begin := func(key protocol.PublicKey) (func(), error) {

@@ -3,6 +3,7 @@ package admission
 import (
 	"container/list"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +16,7 @@ import (
 const (
 	// maxWoken is how many devices may have been told to read, and not yet have been answered. That keeps a node busy across
 	// slow links, with a short line. A device that has yet to send its query counts for wokenFor at most, since it may have gone.
-	maxWoken, wokenFor = 256, 4 * time.Second
+	maxWoken, wokenFor = 384, 4 * time.Second
 	// firstWoken is how many are woken when a rush ends, and each that finishes makes room for one more. The
 	// first payees hand in the logs of payers who never came, and those who read at the same time all do so.
 	firstWoken = 32
@@ -23,9 +24,19 @@ const (
 	crowdedWoken = 48
 	// accountSeats is one for each key that an account can have at a time.
 	accountSeats = protocol.MaxDevices + 1
-	// returnGap is how far apart the devices that got no seat are asked to come back. Each return costs a handshake. After
-	// a rush a node frees seats faster than this, so nearly every one then finds a seat, and need not come again.
-	returnGap = 4 * time.Millisecond
+	// idleWoken is how many may read what could wait until nobody was in line. It leaves the node room for any who come later.
+	idleWoken = maxWoken / 2
+	// seatlessWoken is how many may read beside those, because they have no seat in the line. Coming again would cost each a handshake.
+	seatlessWoken = 640
+	// In a rush, devices with no seat are asked back between soonestReturn and latestReturn after it should end.
+	// They are never asked back less than returnGap apart, which bounds the handshakes.
+	soonestReturn, latestReturn, returnGap = 2 * time.Second, 20 * time.Second, 1500 * time.Microsecond
+	// lateGap takes its place while the node is laden, and once the rush is over. Each handshake in vain then delays a refill or a read.
+	lateGap = 4 * time.Millisecond
+	// longestLate is the longest that a device is sent away once the rush is over. It has been away for a term already.
+	longestLate = 35 * time.Second
+	// turnReturn is how soon a device with no seat is asked back if it is not waiting out a rush.
+	turnReturn = 8 * time.Second
 	// rushBreak is how long a lull must last for the next rush to count as a new one.
 	rushBreak = 10 * time.Second
 )
@@ -37,20 +48,25 @@ type Lobby struct {
 	outlook   Outlook
 	rushBegan time.Time
 	rushSeen  time.Time
+	rushEnds  forecast
 
-	lines      [client.UntilNews + 1]list.List // of *Guest, by what they wait for
+	lines      [client.UntilIdle + 1]list.List // of *Guest, by what they wait for
 	next       client.Until                    // the line whose turn it is
 	accounts   map[protocol.AccountID][]*Guest
+	watchers   map[protocol.AccountID]int // how many of those guests watch the statement
 	stirred    map[*Guest]bool
-	woken      map[protocol.PublicKey]time.Time
-	reading    int       // woken devices whose queries are under way
-	withheld   int       // how far below maxWoken those who waited out a rush are kept
+	woken      turns
+	seatless   turns // counted apart, so that they cannot stop the lines
+	withheld   int   // how far below maxWoken those who waited out a rush are kept
+	fullAt     time.Time
 	nextReturn time.Time // when the last device that got no seat is due back
 }
 
 // An Outlook is how a node stands.
 type Outlook struct {
 	Crowded, Rush bool
+	Laden         bool
+	Idle          bool   // for some seconds nothing has had to wait, except in the lobby
 	Notices       []byte // see client.Advice
 }
 
@@ -68,7 +84,10 @@ type Guest struct {
 
 // NewLobby returns an empty lobby.
 func NewLobby() *Lobby {
-	return &Lobby{accounts: map[protocol.AccountID][]*Guest{}, stirred: map[*Guest]bool{}, woken: map[protocol.PublicKey]time.Time{}}
+	return &Lobby{
+		accounts: map[protocol.AccountID][]*Guest{}, watchers: map[protocol.AccountID]int{},
+		stirred: map[*Guest]bool{}, woken: newTurns(), seatless: newTurns(),
+	}
 }
 
 // Enter seats a guest. ripe says that what it waits for has come already. The advice is for a guest that it has not seated.
@@ -84,30 +103,83 @@ func (l *Lobby) Enter(g *Guest, ripe bool) client.Advice {
 	} else if ripe {
 		until = client.UntilTurn
 	}
-	if g.line = &l.lines[until]; l.isOpen(until) && g.line.Len() == 0 {
-		l.woken[g.Query.Key] = time.Now()
+	if l.outlook.Rush {
+		l.rushEnds.hear(account, g.Wait, l.rushBegan)
+	}
+	g.line = &l.lines[until]
+	switch {
+	case l.isOpen(until) && g.line.Len() == 0:
+		l.woken.give(g.Query.Key)
 		return l.advice(client.ReadNow)
+	case len(l.accounts[account]) >= accountSeats:
+	case g.Caller.Sit():
+		l.seat(g)
+		return client.Advice{}
+	case l.isDue(g) && (l.outlook.Idle || l.hasRoomBeside()):
+		l.seatless.give(g.Query.Key)
+		return l.advice(client.ReadNow)
+	default:
+		l.fullAt = time.Now()
 	}
-	if len(l.accounts[account]) >= accountSeats || !g.Caller.Sit() {
-		advice := l.advice(client.NoSeat)
-		advice.StayAway = min(max(time.Until(l.nextReturn), 0)+returnGap, client.LongestRushWait)
-		l.nextReturn = time.Now().Add(advice.StayAway)
-		return advice
-	}
-	g.place, l.accounts[account] = g.line.PushBack(g), append(l.accounts[account], g)
-	g.timeout = time.AfterFunc(min(g.Wait.For, client.LongestCall), func() { l.timeOut(g) })
-	return client.Advice{}
+	return l.sendAway(g.Wait.Until)
 }
+
+func (l *Lobby) seat(g *Guest) {
+	account := g.Reader.Account
+	if g.place, l.accounts[account] = g.line.PushBack(g), append(l.accounts[account], g); g.watches() {
+		l.watchers[account]++
+	}
+	g.timeout = time.AfterFunc(min(g.Wait.For, client.LongestCall), func() { l.timeOut(g) })
+}
+
+// isDue reports whether a guest waits for nothing but its turn.
+func (l *Lobby) isDue(g *Guest) bool {
+	return g.line == &l.lines[client.UntilTurn] || g.line == &l.lines[client.UntilCalm] && !l.outlook.Rush
+}
+
+// hasRoomBeside reports whether one more who has no seat may read beside the lines. After
+// a rush the crowd at the door is of such devices, and sending them away would only keep it there.
+func (l *Lobby) hasRoomBeside() bool {
+	if l.outlook.Crowded && l.outlook.Rush {
+		return l.seatless.count() < crowdedWoken
+	}
+	return l.seatless.count() < seatlessWoken
+}
+
+func (l *Lobby) sendAway(until client.Until) client.Advice {
+	advice, gap, longest := l.advice(client.NoSeat), lateGap, client.LongestRushWait
+	if until != client.UntilCalm { // It will be back soon whatever it is told, so it must not make payees stay away for longer.
+		advice.StayAway = turnReturn
+		return advice
+	} else if !l.outlook.Rush {
+		longest = longestLate
+	} else if !l.outlook.Laden {
+		gap = returnGap
+	}
+	advice.StayAway = min(max(time.Until(l.nextReturn), 0)+gap, longest)
+	if l.nextReturn = time.Now().Add(advice.StayAway); l.outlook.Rush {
+		advice.StayAway = max(advice.StayAway, l.rushEnds.left()+soonestReturn+rand.N(latestReturn-soonestReturn))
+	}
+	return advice
+}
+
+// watches reports whether a new line in its statement may end the guest's wait.
+func (g *Guest) watches() bool { return g.Wait.Until == client.UntilNews || len(g.Query.Spends) > 0 }
 
 // replaces reports whether g takes the seat of another. A device may wait for news and for its receipts at once.
 func (g *Guest) replaces(other *Guest) bool {
 	return g.Query.Key == other.Query.Key && (g.Wait.Until == client.UntilNews) == (other.Wait.Until == client.UntilNews)
 }
 
+// timeOut ends a guest's call. Members can hold up a line by taking turns and not reading, so at an idle node nobody joins it twice.
 func (l *Lobby) timeOut(g *Guest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if g.place != nil {
+	switch {
+	case g.place == nil:
+	case l.outlook.Idle && l.isDue(g):
+		l.tell(g, client.ReadNow)
+	default:
 		l.tell(g, client.NotYet)
 	}
 }
@@ -119,16 +191,12 @@ func (l *Lobby) Note(outlook Outlook) {
 	now := time.Now()
 	if l.outlook = outlook; outlook.Rush {
 		if now.Sub(l.rushSeen) > rushBreak {
-			l.rushBegan = now
+			l.rushBegan, l.rushEnds = now, forecast{}
 		}
 		l.rushSeen, l.withheld = now, maxWoken-firstWoken
 	}
-	for key, at := range l.woken {
-		if now.Sub(at) > wokenFor {
-			delete(l.woken, key)
-			l.withheld = max(l.withheld-1, 0)
-		}
-	}
+	l.withheld = max(l.withheld-l.woken.expire(now), 0)
+	l.seatless.expire(now)
 	l.wake()
 }
 
@@ -137,19 +205,29 @@ func (l *Lobby) Touch(accounts ...protocol.AccountID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, account := range accounts {
+		if l.watchers[account] == 0 { // as for nearly all in a rush, and this map is small
+			continue
+		}
 		for _, g := range l.accounts[account] {
-			if g.Wait.Until == client.UntilNews || g.line == &l.lines[client.UntilCalm] && len(g.Query.Spends) > 0 {
+			if g.watches() && g.line != &l.lines[client.UntilTurn] {
 				l.stirred[g] = true
 			}
 		}
 	}
 }
 
-// Accounts returns those that have a guest seated.
+// Watches reports whether any guest watches its account's statement.
+func (l *Lobby) Watches() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.watchers) > 0
+}
+
+// Accounts returns those that a guest watches.
 func (l *Lobby) Accounts() []protocol.AccountID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return slices.Collect(maps.Keys(l.accounts))
+	return slices.Collect(maps.Keys(l.watchers))
 }
 
 // Stirred returns, once, the guests that watch an account which has been touched.
@@ -182,18 +260,18 @@ func (l *Lobby) Ripen(g *Guest) {
 func (l *Lobby) Reading(key protocol.PublicKey) (answered func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, woken := l.woken[key]; !woken {
-		return func() {}
+	for _, t := range [...]*turns{&l.woken, &l.seatless} {
+		if t.begin(key) {
+			return func() { l.answered(t) }
+		}
 	}
-	delete(l.woken, key)
-	l.reading++
-	return l.answered
+	return func() {}
 }
 
-func (l *Lobby) answered() {
+func (l *Lobby) answered(t *turns) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.reading, l.withheld = l.reading-1, max(l.withheld-1, 0)
+	t.reading, l.withheld = t.reading-1, max(l.withheld-1, 0)
 	l.wake()
 }
 
@@ -214,6 +292,23 @@ func (l *Lobby) Notices() []byte {
 	return l.outlook.Notices
 }
 
+// LadenNotices returns them only if that was Laden.
+func (l *Lobby) LadenNotices() []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.outlook.Laden {
+		return nil
+	}
+	return l.outlook.Notices
+}
+
+// Full reports whether a device has lately been sent away for want of seats.
+func (l *Lobby) Full() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Since(l.fullAt) < rushBreak
+}
+
 // Busy reports whether a read would have to wait for its turn.
 func (l *Lobby) Busy() bool {
 	l.mu.Lock()
@@ -221,26 +316,42 @@ func (l *Lobby) Busy() bool {
 	return l.outlook.Crowded || !l.isOpen(client.UntilTurn) || !l.outlook.Rush && l.lines[client.UntilCalm].Len() > 0
 }
 
+// isOpen reports whether one more who waits for something may read.
 func (l *Lobby) isOpen(until client.Until) bool {
-	busy := len(l.woken) + l.reading
-	if l.outlook.Crowded {
+	switch busy := l.woken.count(); {
+	case l.outlook.Crowded:
 		return until == client.UntilTurn && busy < crowdedWoken
+	case until == client.UntilTurn:
+		return busy < maxWoken
+	case l.outlook.Rush || until == client.UntilNews:
+		return false
+	case until == client.UntilCalm:
+		return busy < max(maxWoken-l.withheld-l.seatless.reading, firstWoken) // Those who sit can wait at no cost.
 	}
-	return until == client.UntilTurn && busy < maxWoken || until == client.UntilCalm && !l.outlook.Rush && busy < maxWoken-l.withheld
+	return l.woken.count()+l.seatless.count() < idleWoken && l.lines[client.UntilCalm].Len() == 0
 }
 
-// wake takes from the two lines by turns, so that neither can shut the other out.
+// wake takes from the first two lines by turns, so that neither can shut the other out.
 func (l *Lobby) wake() {
 	for passed := 0; passed < 2; l.next ^= client.UntilCalm {
-		if line := &l.lines[l.next]; !l.isOpen(l.next) || line.Len() == 0 {
-			passed++
-		} else {
-			g := line.Front().Value.(*Guest)
-			if passed = 0; l.tell(g, client.ReadNow) {
-				l.woken[g.Query.Key] = time.Now()
-			}
+		if passed++; l.wakeFirst(l.next) {
+			passed = 0
 		}
 	}
+	for l.wakeFirst(client.UntilIdle) {
+	}
+}
+
+// wakeFirst reports whether a line has moved.
+func (l *Lobby) wakeFirst(until client.Until) bool {
+	line := &l.lines[until]
+	if line.Len() == 0 || !l.isOpen(until) {
+		return false
+	}
+	if g := line.Front().Value.(*Guest); l.tell(g, client.ReadNow) {
+		l.woken.give(g.Query.Key)
+	}
+	return true
 }
 
 func (l *Lobby) tell(g *Guest, word client.Word) (heard bool) {
@@ -248,7 +359,11 @@ func (l *Lobby) tell(g *Guest, word client.Word) (heard bool) {
 	g.timeout.Stop()
 	g.line.Remove(g.place)
 	g.place = nil
-	delete(l.stirred, g)
+	if delete(l.stirred, g); g.watches() {
+		if l.watchers[account]--; l.watchers[account] == 0 {
+			delete(l.watchers, account)
+		}
+	}
 	if l.accounts[account] = slices.DeleteFunc(l.accounts[account], func(other *Guest) bool { return other == g }); len(l.accounts[account]) == 0 {
 		delete(l.accounts, account)
 	}

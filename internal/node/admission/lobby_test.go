@@ -16,11 +16,12 @@ import (
 // A guest is a caller that notes what it is told.
 type guest struct {
 	Guest
-	key          protocol.PublicKey
-	spends       []protocol.SpendID
-	noSeat, gone bool
-	seated       bool
-	told         atomic.Pointer[client.Advice]
+	key           protocol.PublicKey
+	spends        []protocol.SpendID
+	came, awaited uint32
+	noSeat, gone  bool
+	seated        bool
+	told          atomic.Pointer[client.Advice]
 }
 
 func (g *guest) Sit() bool {
@@ -38,7 +39,7 @@ func (g *guest) Tell(advice client.Advice) bool {
 // enter brings a guest with the nth key to a lobby.
 func (g *guest) enter(l *Lobby, account, n int, until client.Until) *guest {
 	binary.BigEndian.PutUint64(g.key[:], uint64(n))
-	g.Guest = Guest{Query: &protocol.Query{Key: g.key, Spends: g.spends}, Wait: client.Wait{Until: until, For: time.Hour}, Caller: g}
+	g.Guest = Guest{Query: &protocol.Query{Key: g.key, Spends: g.spends}, Wait: client.Wait{Until: until, For: time.Hour, Came: g.came, Awaited: g.awaited}, Caller: g}
 	g.Reader.Account = protocol.AccountID(account)
 	if advice := l.Enter(&g.Guest, false); !g.seated {
 		g.Tell(advice)
@@ -147,6 +148,7 @@ func TestOnlyGuestsThatWatchATouchedAccountAreLookedAtAgain(t *testing.T) {
 	require.Equal(t, 2, toldTo(client.ReadNow, shop, few, many, other))
 	l.Note(calm)
 	require.Nil(t, other.told.Load(), "the end of a rush is no news")
+	require.Equal(t, []protocol.AccountID{2}, l.Accounts())
 }
 
 func TestAMemberHasOneSeatForEachKeyAndNoMoreByChangingKeys(t *testing.T) {
@@ -168,11 +170,163 @@ func TestTheMoreDevicesFindNoSeatTheLongerTheyStayAway(t *testing.T) {
 		l, last := NewLobby(), new(guest)
 		l.Note(rush)
 		time.Sleep(5 * time.Second)
-		for n := range 10_000 {
+		for n := range 20_000 {
 			last = (&guest{noSeat: true}).enter(l, n, n, client.UntilCalm)
 		}
-		require.Equal(t, client.Advice{Word: client.NoSeat, RushFor: 5 * time.Second, StayAway: 40 * time.Second, Notices: rush.Notices}, *last.told.Load())
+		require.Equal(t, client.Advice{Word: client.NoSeat, RushFor: 5 * time.Second, StayAway: 30 * time.Second, Notices: rush.Notices}, *last.told.Load())
+		require.True(t, l.Full())
+		time.Sleep(rushBreak)
+		require.False(t, l.Full())
 	})
+}
+
+func TestDevicesWithNoSeatAreAskedBackJustAfterMostAccountsExpectTheRushToEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewLobby()
+		l.Note(rush)
+		time.Sleep(100 * time.Second)
+		for n := range 4 * forecasters { // One member lies, however often.
+			(&guest{came: 1, awaited: 1000}).enter(l, 0, 0, client.UntilCalm)
+			(&guest{came: 1, awaited: 1000}).enter(l, 0, 0, client.UntilCalm)
+			(&guest{came: 200, awaited: 100}).enter(l, n+1, n+1, client.UntilCalm)
+		}
+		away := (&guest{noSeat: true}).enter(l, 9999, 9999, client.UntilCalm).told.Load().StayAway - 50*time.Second
+		require.True(t, soonestReturn <= away && away < latestReturn, away)
+	})
+}
+
+func TestAfterARushSomeWithNoSeatReadAtOnceAndTheLineStillMoves(t *testing.T) {
+	l, seated, seatless := NewLobby(), make([]*guest, 2*maxWoken), make([]*guest, 2*seatlessWoken)
+	l.Note(calm)
+	for n := range seated {
+		seated[n] = new(guest).enter(l, n, n, client.UntilCalm)
+	}
+	for n := range seatless {
+		seatless[n] = (&guest{noSeat: true}).enter(l, 10_000+n, 10_000+n, client.UntilCalm)
+	}
+	l.Reading(seated[0].key)()
+	require.Equal(t, []int{maxWoken + 1, seatlessWoken}, []int{toldTo(client.ReadNow, seated...), toldTo(client.ReadNow, seatless...)})
+	for _, g := range seatless {
+		l.Reading(g.key)
+	}
+	for _, g := range seated[1:maxWoken] {
+		l.Reading(g.key)()
+	}
+	require.Equal(t, maxWoken+firstWoken, toldTo(client.ReadNow, seated...), "it makes way only for reads that are really under way")
+}
+
+func TestMembersWhoFillTheLobbyAndNeverReadHoldUpOthersForOneCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewLobby()
+		l.Note(rush)
+		for n := range 32_768 {
+			new(guest).enter(l, n, n, client.UntilCalm)
+		}
+		seated := new(guest).enter(l, 40_000, 40_000, client.UntilCalm)
+		for range client.LongestCall/time.Second + 1 {
+			l.Note(Outlook{Idle: NewGate().Idle()})
+			for n := range seatlessWoken {
+				(&guest{noSeat: true}).enter(l, 50_000+n, 50_000+n, client.UntilCalm)
+			}
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, 2, toldTo(client.ReadNow, seated, (&guest{noSeat: true}).enter(l, 40_001, 40_001, client.UntilCalm)))
+	})
+}
+
+func TestThoseWhoFindNoSeatForNewsDoNotKeepAPayeeAway(t *testing.T) {
+	l := NewLobby()
+	l.Note(calm)
+	for n := range maxWoken + seatlessWoken {
+		(&guest{noSeat: true}).enter(l, n, n, client.UntilCalm)
+	}
+	for n := range 12_000 {
+		(&guest{noSeat: true}).enter(l, 10_000+n, 10_000+n, client.UntilIdle)
+	}
+	payee := (&guest{noSeat: true}).enter(l, 30_000, 30_000, client.UntilCalm)
+	require.Equal(t, client.Advice{Word: client.NoSeat, StayAway: lateGap}, *payee.told.Load())
+}
+
+func TestWhileRefillsWaitAFewFirstReadsGoOnWithNoSeatAndNoPayeeIsLetIn(t *testing.T) {
+	l, tills := NewLobby(), make([]*guest, 20_000)
+	l.Note(Outlook{Crowded: true, Rush: true})
+	for n := range tills {
+		tills[n] = (&guest{noSeat: true}).enter(l, n, n, client.UntilTurn)
+	}
+	require.Equal(t, 2*crowdedWoken, toldTo(client.ReadNow, tills...))
+	payee := (&guest{noSeat: true}).enter(l, 30_000, 30_000, client.UntilCalm)
+	require.Equal(t, client.NoSeat, payee.told.Load().Word)
+	require.Less(t, payee.told.Load().StayAway, latestReturn, "those do not make it stay away for longer")
+}
+
+func TestPayeesWhoCrowdTheDoorAfterARushReadOrAreSoonAskedBack(t *testing.T) {
+	l, payees := NewLobby(), make([]*guest, 20_000)
+	l.Note(crowd)
+	for n := range payees {
+		payees[n] = (&guest{noSeat: true}).enter(l, n, n, client.UntilCalm)
+	}
+	require.Equal(t, seatlessWoken, toldTo(client.ReadNow, payees...))
+	require.LessOrEqual(t, payees[len(payees)-1].told.Load().StayAway, longestLate)
+}
+
+// The numbers are one node's share of the whole burst, on a machine that it shares with the devices.
+func TestAtTheEndOfABurstFewWithNoSeatComeInVain(t *testing.T) {
+	const seated, seatless = 16_900, 11_700
+	const tick, readCost, handshakeCost = 50 * time.Millisecond, time.Millisecond, 370 * time.Microsecond
+	synctest.Test(t, func(t *testing.T) {
+		l, began, due := NewLobby(), time.Now(), map[int][]int{}
+		var line []*guest
+		var reading []func()
+		now, inVain, spare := 0, 0, time.Duration(0)
+		call := func(n int) {
+			g := (&guest{noSeat: true}).enter(l, n, n, client.UntilCalm)
+			if advice := g.told.Load(); advice.Word == client.ReadNow {
+				reading = append(reading, l.Reading(g.key))
+			} else {
+				back := now + int(max(advice.StayAway, min(time.Since(began), 5*time.Second))/tick)
+				due[back], inVain = append(due[back], n), inVain+1
+			}
+		}
+		l.Note(rush)
+		for n := range seated {
+			line = append(line, new(guest).enter(l, n, n, client.UntilCalm))
+		}
+		for n := range seatless {
+			l.nextReturn = time.Time{} // They were sent away over a minute.
+			call(seated + n)
+		}
+		for inVain = 0; len(line)+len(reading)+len(due) > 0; now++ {
+			time.Sleep(tick)
+			l.Note(calm)
+			for _, n := range due[now] {
+				call(n)
+			}
+			spare = min(spare, 0) + tick - time.Duration(len(due[now]))*handshakeCost
+			for delete(due, now); len(line) > 0 && line[0].told.Load() != nil; line = line[1:] {
+				reading = append(reading, l.Reading(line[0].key))
+			}
+			for ; spare > 0 && len(reading) > 0; spare, reading = spare-readCost, reading[1:] {
+				reading[0]()
+			}
+		}
+		t.Logf("%d came in vain, and the last read after %v", inVain, time.Since(began))
+		require.Less(t, inVain, seatless/50)
+	})
+}
+
+func TestNewsWaitsUntilNobodyIsInLineForFatesAndGivesNoLiarNotices(t *testing.T) {
+	l, news, fates := NewLobby(), make([]*guest, 2*maxWoken), make([]*guest, 2*maxWoken)
+	l.Note(rush)
+	for n := range news {
+		news[n], fates[n] = new(guest).enter(l, n, 2*n, client.UntilIdle), new(guest).enter(l, n, 2*n+1, client.UntilCalm)
+	}
+	l.Note(calm)
+	for _, g := range fates {
+		require.True(t, toldTo(client.ReadNow, fates...) == len(fates) || toldTo(client.ReadNow, news...) == 0)
+		l.Reading(g.key)()
+	}
+	require.Equal(t, idleWoken, toldTo(client.ReadNow, news...))
+	require.False(t, l.Busy(), "with notices, a liar could go on keeping its devices from their fates")
 }
 
 func TestOnlyRefillsThatWaitMakeANodeCrowded(t *testing.T) {

@@ -32,6 +32,7 @@ type Pending struct {
 	repeats atomic.Int64 // open requests that can change nothing, which the load leaves out
 	recalls atomic.Int64 // open recalls, which count towards neither, so that they keep no sync out
 	orders  tally        // the weight of open orders
+	latest  latestResults
 
 	mu          sync.Mutex
 	inConsensus map[protocol.ShortHash]*Request
@@ -177,6 +178,7 @@ func (p *Pending) fail(r *Request, err error) {
 // Match gives requests their results. A command that is in a block twice gets
 // the first, which is the one that took effect.
 func (p *Pending) Match(applied *ledger.Applied, decided time.Time) {
+	p.latest.add(applied)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	b := &batch{applied: applied, at: time.Now()}
@@ -196,6 +198,7 @@ func (p *Pending) Match(applied *ledger.Applied, decided time.Time) {
 
 // Answer completes the requests of a certificate's block.
 func (p *Pending) Answer(certificate *protocol.Certificate) {
+	p.latest.certify(certificate)
 	p.mu.Lock()
 	b := p.applied[certificate.Outcome.Height]
 	if b != nil && b.applied.Outcome != certificate.Outcome {

@@ -52,8 +52,10 @@ func (s *Span) isFull() bool {
 // Fetch calls deliver with the certified blocks that follow a point, up to the height of the news. It then asks for
 // more until a reply brings little that is new, but takes only a few that are not full, since a liar may serve them slowly.
 func (p *Peers) Fetch(ctx context.Context, news News, from Point, deliver func(*Span)) error {
+	spans := relay{peers: p, news: news}
+	defer spans.drop()
 	for spare := 4; spare > 0 && ctx.Err() == nil; {
-		span, err := p.fetchSpan(ctx, news, from)
+		span, err := spans.next(ctx, from)
 		if err != nil {
 			return err
 		}
@@ -89,11 +91,15 @@ func (p *Peers) fetchSpan(ctx context.Context, news News, from Point) (*Span, er
 		}
 	}
 	consider(news.Certificate)
+	lossy := handoverBeforeLoss(news.Roster, from.Height)
 	span, err := hedged(ctx, p, news.Roster.Committee(), request[*Span]{
-		topic: TopicSpan, args: []uint64{from.Height + 1},
+		topic: TopicSpan, args: []uint64{from.Height + 1}, arrived: &p.spansArrived,
 		check: func(parts [][]byte) (*Span, int, error) {
 			span, bytes, err := checkSpan(news.Roster, from.Outcome, parts)
 			if err == nil && len(span.Blocks) == 0 {
+				if lossy != nil { // Every other peer would send megabytes that fall short of it too.
+					return &Span{Certificate: lossy}, 0, nil
+				}
 				consider(span.Certificate)
 				err = ErrNoneHas
 			} else if err == nil {
@@ -106,6 +112,17 @@ func (p *Peers) fetchSpan(ctx context.Context, news News, from Point) (*Span, er
 		return &Span{Certificate: certificate}, nil
 	}
 	return span, err
+}
+
+// handoverBeforeLoss returns the certificate of the first handover above a height, if a loss was accepted then or since.
+// No other certificate proves the blocks in between.
+func handoverBeforeLoss(roster *protocol.Roster, height uint64) *protocol.Certificate {
+	for _, handover := range roster.HandoversSince(0) {
+		if handover.Outcome.Height > height && roster.LossAcceptedSince(handover.Outcome.Epoch) {
+			return &handover.Certificate
+		}
+	}
+	return nil
 }
 
 // isEnd reports whether an honest span may stop at an outcome: the news goes no further, or its epoch does not.

@@ -55,6 +55,8 @@ type request[T any] struct {
 	// sources and goodRate, if set, take the place of the usual peers and of leastRate.
 	sources  []peer.ID
 	goodRate int64
+	// arrived, if set, counts the bytes of this request and of others that share the line with it.
+	arrived *atomic.Int64
 	// check verifies a reply, and says how many useful bytes it held.
 	check func(parts [][]byte) (value T, bytes int, err error)
 }
@@ -84,7 +86,7 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 	}
 	trip := p.honestTrip(committee)
 	unasked := p.speed.fastestFirst(r.sources, trip)
-	attempts, arrived := make(chan attempt[T], len(unasked)), new(atomic.Int64)
+	attempts, arrived := make(chan attempt[T], len(unasked)), cmp.Or(r.arrived, new(atomic.Int64))
 	race := race[T]{committee: committee, best: attempt[T]{err: ErrNoneHas}}
 	for len(race.waiting)+len(unasked) > 0 {
 		wait, last := fetchTimeout, len(unasked) == 0
@@ -128,12 +130,14 @@ func await[T any](attempts <-chan attempt[T], wait time.Duration, arrived *atomi
 	if wait == fetchTimeout {
 		rate = slowestRate
 	}
-	for arrived.Store(0); wait > 0; wait = min(time.Duration(arrived.Swap(0))*time.Second/rate, fetchTimeout) {
+	for wait > 0 {
+		before := arrived.Load()
 		select {
 		case a := <-attempts:
 			return a, true
 		case <-time.After(wait):
 		}
+		wait = min(time.Duration(arrived.Load()-before)*time.Second/rate, fetchTimeout)
 	}
 	return attempt[T]{}, false
 }

@@ -252,3 +252,22 @@ func TestLong_RepliesThatComeTogetherDoNotRaceWithABackwardFetch(t *testing.T) {
 		require.Equal(t, 100, blocks)
 	}
 }
+
+func TestOneSpanThatFallsShortOfAnAcceptedLossIsEnoughToTurnBack(t *testing.T) {
+	handover := protocol.Confirmation{Result: protocol.Result{Committee: coop.Committee().Next(), LossAccepted: true}}
+	handover.Certificate = coop.Certify(protocol.Outcome{Height: 101, Results: handover.Path.Root(handover.Result.Leaf())}, 5)
+	news := News{Roster: fixture.Must(coop.Follow(handover)), Certificate: &handover.Certificate}
+	c := archive(t, nil, 100)
+	synctest.Test(t, func(t *testing.T) {
+		members, asked := behindAThinLine(t, 50e6), new(atomic.Int32)
+		for _, m := range members[1:] {
+			new(Server).serve(m.mesh, TopicSpan, 1, func(context.Context, []uint64) ([][]byte, error) {
+				asked.Add(1)
+				return append([][]byte{c.certificate(10).Encode()}, c.blocks[1:11]...), nil
+			})
+		}
+		span := fixture.Must(NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") }).fetchSpan(t.Context(), news, Point{0, coop.Ledger}))
+		require.Equal(t, &Span{Certificate: &handover.Certificate}, span)
+		require.EqualValues(t, 1, asked.Load())
+	})
+}

@@ -36,8 +36,8 @@ func (s *Server) history(ctx context.Context, args []uint64) ([][]byte, error) {
 // certificateBytes bounds those of one reply, since a quiet ledger has a certificate for every other block.
 const certificateBytes = 512 << 10
 
-// leastPace is a third of the narrowest line that a node may have.
-const leastPace = 2_000_000
+// In bytes a second, these are the narrowest line that a node may have, and the share of it that history takes.
+const narrowestLine, leastPace = 6_000_000, narrowestLine / 3
 
 // SparePace is a pace that leaves two thirds of the node's line free. It is 0 until a large reply has shown how wide that is.
 func (p *Peers) SparePace() int64 {

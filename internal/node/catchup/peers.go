@@ -29,6 +29,8 @@ type Peers struct {
 	speed speeds
 	// line is the most bytes a second at which a large reply has come. No liar can make that more than it is.
 	line atomic.Int64
+	// spansArrived counts the bytes of all replies that bring spans.
+	spansArrived atomic.Int64
 	// givenUp counts the fetches that were given up on slow peers, since the node last caught up.
 	givenUp atomic.Int32
 	// These count the times that askAll ran out of time, since it last heard enough. Each question has its own links, and

@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -117,10 +118,24 @@ func (t *poll) mayImprove() bool {
 }
 
 // Offer returns a snapshot that f+1 nodes think worth its while for a node at a height, or nil. It prefers one that has been begun.
+// Nodes often start together. So if an offer lacks votes, it goes on asking for a while, until every peer has answered.
 func (p *Peers) Offer(ctx context.Context, roster *protocol.Roster, height, begun uint64) *protocol.Snapshot {
+	votes, began := &poll{roster: roster}, time.Now()
+	for {
+		heard := p.askForOffers(ctx, votes, height)
+		best := votes.best(begun)
+		mayCome := best == nil && votes.mayImprove() && heard < len(p.mesh.Peers())
+		if !mayCome || time.Since(began) >= callTimeout || throttle.Sleep(ctx, shortestPause) != nil {
+			return best
+		}
+	}
+}
+
+// askForOffers adds each peer's offers to a poll, and returns how many have answered.
+func (p *Peers) askForOffers(ctx context.Context, votes *poll, height uint64) (heard int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	votes, heard, enough, last := poll{roster: roster}, 0, 2*roster.Committee().F(), time.AfterFunc(fetchTimeout, cancel)
+	enough, last := 2*votes.roster.Committee().F(), time.AfterFunc(fetchTimeout, cancel)
 	defer last.Stop()
 	for from, reply := range p.askAll(ctx, &p.offerExtensions, TopicOffer, height) {
 		if err := votes.hear(from, reply); err != nil {
@@ -136,7 +151,7 @@ func (p *Peers) Offer(ctx context.Context, roster *protocol.Roster, height, begu
 	if heard >= enough { // Silent liars must not lengthen the next wait.
 		p.offerExtensions.Store(0)
 	}
-	return votes.best(begun)
+	return heard
 }
 
 // Countersign adds the votes of f peers to this node's on its own checkpoint, and reports whether it got that many.

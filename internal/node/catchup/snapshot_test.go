@@ -77,6 +77,23 @@ func TestTwoLiarsCanNeitherForgeAnOfferNorHideOne(t *testing.T) {
 	}
 }
 
+func TestAnOfferWaitsAWhileForAPeerThatIsStarting(t *testing.T) {
+	s := stateAt(100, 1)
+	for startsIn, offered := range map[time.Duration]bool{2 * time.Second: true, 30 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			members := behindAThinLine(t, 50e6)
+			start := func(i int) { new(Server).serve(members[i].mesh, TopicOffer, 1, replyAfter(0, s.vote(i))) }
+			start(1)
+			start(2)
+			time.AfterFunc(startsIn, func() { start(3) })
+			began := time.Now()
+			offer := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") }).Offer(t.Context(), coop.Roster, 0, 0)
+			require.Equal(t, offered, offer != nil)
+			require.Less(t, time.Since(began), callTimeout+time.Second)
+		})
+	}
+}
+
 func TestTwoLiarsCanNeitherPoisonThePiecesNorSlowThem(t *testing.T) {
 	const pieces, line = 24, 50e6
 	s := stateAt(100, pieces)

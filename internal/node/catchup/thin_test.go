@@ -123,3 +123,24 @@ func TestAFarNodeFetchesFromOnePeerUntilItIsLevel(t *testing.T) {
 		require.EqualValues(t, spans, asked.Load())
 	})
 }
+
+func TestAFarNodesLineIsNotIdleBetweenSpans(t *testing.T) {
+	const perSpan, spans, line = spanBytes>>21 + 1, 8, 20e6
+	c := archive(t, nil, perSpan*spans, slices.Repeat([][]byte{make([]byte, protocol.MaxCommandBytes)}, 1<<20/protocol.MaxCommandBytes)...)
+	synctest.Test(t, func(t *testing.T) {
+		members := behindALongLine(t, line, 150*time.Millisecond)
+		for _, m := range members[1:] {
+			new(Server).serve(m.mesh, TopicLatest, 1, haveNothing)
+			fixture.Must(call(t.Context(), members[0].mesh, m.mesh.Self(), TopicLatest, []uint64{0}))
+			c.drip(m, perSpan)
+		}
+		var arrivals []time.Time
+		news := News{Roster: coop.Roster, Certificate: c.certificate(perSpan * spans)}
+		_ = NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") }).Fetch(t.Context(), news, Point{0, coop.Ledger}, func(s *Span) {
+			require.EqualValues(t, 1+len(arrivals)*perSpan, s.Blocks[0].Height)
+			arrivals = append(arrivals, time.Now())
+		})
+		require.Len(t, arrivals, spans)
+		require.Less(t, arrivals[spans-1].Sub(arrivals[0]).Seconds(), 1.04*(spans-1)*(perSpan<<20)*8/line)
+	})
+}

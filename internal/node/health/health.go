@@ -75,7 +75,7 @@ func (m *Monitor) Health() api.Health {
 		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules, WebCertificate: m.Web.Health(),
 		Applied: applied, Certified: m.Replica.Certified(),
 		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(), Indexing: m.Replica.Store.Reindexing(),
-		Snapshot: (*api.Snapshot)(m.Rejoiner.Transfer()), Lacking: m.Replica.Store.Lacking(),
+		Snapshot: (*api.Snapshot)(m.Rejoiner.Transfer()), Lacking: m.Replica.Store.Lacking(), Damaged: m.Replica.Store.IsDamaged(),
 	}
 	if health.Indexing {
 		health.Indexed = m.Replica.Store.History.Height()

@@ -133,7 +133,7 @@ func (f fitness) explain(node protocol.Node) string {
 	case behind:
 		return fmt.Sprintf("%q is still fetching the archive (if its log shows no progress, it cannot reach the present nodes)", node.Name)
 	case lacksHistory:
-		return fmt.Sprintf("%q is still fetching its history, and too few of the others have a whole archive", node.Name)
+		return fmt.Sprintf("%q is still fetching its history, and this change needs more whole archives than there are", node.Name)
 	case sitsOut:
 		return fmt.Sprintf("%q is not voting yet, and a smaller committee needs all its nodes", node.Name)
 	case lacksSecret, deniedSecret:

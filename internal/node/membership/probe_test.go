@@ -57,6 +57,8 @@ func TestNewRulesNeedEveryNode(t *testing.T) {
 	for _, found[6] = range []fitness{lacksRules, unreachable} {
 		require.Equal(t, protocol.NodeNotReady, protocol.CodeOf(judge(present, next, found)))
 	}
+	found[6] = lacksHistory
+	require.ErrorContains(t, judge(present, next, found), "this change needs more whole archives", "all the others have one")
 }
 
 func TestAnOrderOfAnEpochThatIsOverInvitesNobody(t *testing.T) {

@@ -75,6 +75,7 @@ func Run(ctx context.Context, folder *home.Home, roster *protocol.Roster, listen
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.listen(running) })
 	group.Go(func() error { return m.follow(running) })
+	group.Go(func() error { return m.keepOpenings(running) })
 	group.Go(func() error {
 		m.store.Scrub(running, m.fetchToMend)
 		return nil

@@ -78,6 +78,7 @@ func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifie
 	p.Replica.Look(s.notePause)
 	engine := p.engineConfig(roster)
 	engine.Pause = func() time.Duration { return time.Duration(s.pause.Load()) }
+	engine.Inspect = s.inspect
 	s.engine = consensus.New(engine)
 	s.admitter = &admission.Admitter{
 		Gate: p.Gate, Pending: s.pending, Replica: p.Replica, Verifier: verifier, Accuse: s.accuse, Clear: s.clearer.WithClearances,

@@ -8,6 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
+	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/tempo"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -123,6 +124,17 @@ func (s *Session) verify(block consensus.Block) verifiedBlock {
 	}
 	s.metrics.Verify.Since(decided)
 	return verifiedBlock{block.Height, protocol.TimeOf(block.Time), commands, decided}
+}
+
+// inspect reports a peer that has sent out a sync which verify would drop. Other commands may cost far more to check.
+// It goes by the newest rules, since the peer may be past a handover that this node has yet to follow.
+func (s *Session) inspect(sender peer.ID, raw []byte) {
+	verifier := s.verifier
+	if verifier.Rules = protocol.NewestRules; !protocol.IsSync(raw) || s.credulous {
+		return
+	} else if _, err := verifier.Verify(raw); err != nil {
+		s.lies.Reporter("command")(sender)
+	}
 }
 
 // apply runs blocks through the ledger. After a handover it drops the rest: the

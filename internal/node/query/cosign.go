@@ -36,6 +36,8 @@ const (
 	maxCosigning = 512
 	// maxLongCosigning bounds those of over longCosign bytes among them, each of which can take half a megabyte once decoded.
 	maxLongCosigning, longCosign = 64, 16 << 10
+	// A request of up to shortCosign bytes needs no turn on a link that is clear.
+	shortCosign = 4 << 10
 	// maxCosignBytes has room for any query without hand-ins, which only a liar sends.
 	maxCosignBytes = 256 << 10
 )
@@ -191,7 +193,9 @@ type gathering struct {
 func (c *gathering) ask(more int) {
 	for ; more > 0 && len(c.unasked) > 0; more-- {
 		id := c.unasked[0]
-		go c.cosigners.lineTo(id).Do(c.ctx, throttle.Ordinary, c.reader, func() { c.mesh.SendAndWait(id, TopicCosign, c.request) })
+		if len(c.request) > shortCosign || !c.mesh.SendIfClear(id, TopicCosign, c.request) {
+			go c.cosigners.lineTo(id).Do(c.ctx, throttle.Ordinary, c.reader, func() { c.mesh.SendAndWait(id, TopicCosign, c.request) })
+		}
 		c.asked[id], c.unasked, c.overdue = time.Now(), c.unasked[1:], time.After(c.patience(id))
 	}
 }
@@ -334,7 +338,7 @@ func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query
 		return nil
 	}
 	_ = s.Gate.LookUp(ctx, reader, q.Key, []any{from}, func() { // if the peer has gone, it needs no signature
-		if found, err := s.lookUp(ctx, q, height); err == nil {
+		if found, err := s.lookUp(ctx, q, height, false); err == nil {
 			signature = new(found.message.Sign(s.Home.Key))[:]
 		}
 	})

@@ -89,7 +89,10 @@ func (b *noticeBoard) pick(committee *protocol.Committee, own protocol.Notice) [
 		}
 	}
 	worth := func(n *heardNotice) protocol.Time {
-		trusted := min(n.Time, own.Time).Add(protocol.PeriodOf(client.TermOf(protocol.Notice{Time: own.Time, Began: max(n.Began, own.Began)})))
+		trusted := min(n.Time, own.Time).Add(protocol.PeriodOf(client.TermOf(protocol.Notice{Time: own.Time, Began: max(n.Began, own.Began), Full: n.Full && own.Full})))
+		if n.Laden && own.Laden {
+			trusted = trusted.Add(protocol.PeriodOf(noticeLasts))
+		}
 		if n.Busy && own.Busy {
 			return trusted.Add(protocol.PeriodOf(time.Hour))
 		}

@@ -82,7 +82,7 @@ func (s *Service) isRipe(ctx context.Context, g *admission.Guest, beginning bool
 	var view *protocol.View
 	if height := s.Replica.Certified(); s.reach(ctx, q, height) == nil {
 		_ = g.LookUp(ctx, func() int {
-			view, _ = s.view(ctx, q, height, new([]protocol.Line))
+			view, _ = s.view(ctx, q, height, new(desk))
 			return 0
 		})
 	}
@@ -122,7 +122,9 @@ func (s *Service) KeepLobby(ctx context.Context, makeBlock func()) error {
 			quiet := protocol.PeriodOf(time.Since(reached))
 			overdue, notice.Time, notice.Stopped = l.Rush() && !l.RushLasts(quiet), l.Time().Add(quiet), l.LastStop()
 		})
-		outlook := admission.Outlook{Crowded: s.Gate.Crowded(), Rush: rush.lasts(s.Replica.Certified())}
+		outlook := admission.Outlook{Crowded: s.Gate.Crowded(), Laden: s.Gate.Laden(), Idle: s.Gate.Idle(), Rush: rush.lasts(s.Replica.Certified())}
+		notice.Full, notice.Laden = outlook.Rush && lobby.Full(), outlook.Laden
+		// Being laden is not enough to give notice. A liar could then keep payees waiting long after a rush.
 		if notice.Busy = outlook.Crowded || lobby.Busy(); notice.Busy || outlook.Rush {
 			outlook.Notices = board.post(notice)
 		}
@@ -174,7 +176,7 @@ func (s *Service) spreadNews(ctx context.Context) error {
 			continue
 		}
 		index := s.Replica.Store.History
-		if from, to = to, index.Mark(); s.Replica.Await(ctx, s.Replica.Certified, to.Height()) != nil || lobby.Seated() == 0 {
+		if from, to = to, index.Mark(); s.Replica.Await(ctx, s.Replica.Certified, to.Height()) != nil || !lobby.Watches() {
 			continue
 		}
 		if touched = touched[:0]; !index.Touched(from, to, touch) {

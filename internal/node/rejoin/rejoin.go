@@ -2,7 +2,7 @@
 //
 // A node cannot tell whether its disk is up to date, empty, an old copy, or missing its last
 // writes. So every start is the same, and so is having fallen behind. The node replays what it
-// has, asks 2f peers how far the committee has got, and fetches the rest from their archives.
+// has, asks 2f peers how far the committee has got, and fetches the rest from their archives (blocks.go).
 //
 // If that is far, it takes a snapshot (snapshot.go), and fetches the blocks before it once it votes (history.go).
 package rejoin
@@ -16,15 +16,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/consensus/mempool"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
-	"ferrowmere.coop/tallyline/internal/node/confirm"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
@@ -54,6 +55,7 @@ type Rejoiner struct {
 	transfer atomic.Pointer[Transfer]
 	hurried  atomic.Pointer[time.Time] // when the node last voted, or got nearer to that
 
+	early    *stream       // begun while the ledger was loading
 	joined   bool          // it has caught up once, since it started
 	began    place         // where the last session began
 	patience time.Duration // how long it last waited for the slowest peers, to get on from there
@@ -63,6 +65,23 @@ type Rejoiner struct {
 type place struct {
 	epoch  uint32
 	height uint64
+}
+
+// Topics lists what the node is likely to call its peers about next. Each step of rejoining waits for the one before,
+// so on a slow network most of its time would go on dialling. Any node may need news at a handover.
+func (r *Rejoiner) Topics(hasVoted bool) []peer.Topic {
+	topics := []peer.Topic{catchup.TopicNews}
+	if hasVoted || r.Members.Retired() {
+		return topics
+	}
+	topics = append(topics, catchup.TopicHandovers, catchup.TopicSpan)
+	if r.Members.Seated() {
+		topics = append(topics, consensus.ReportTopic, mempool.FetchTopic)
+	}
+	if r.Replica.Store.Height() == 0 {
+		topics = append(topics, catchup.TopicOffer, catchup.TopicPiece)
+	}
+	return topics
 }
 
 // awaitVerifier waits until the node can verify an epoch's blocks, for which peers must have told it of the handover.
@@ -89,6 +108,7 @@ func (r *Rejoiner) Load(ctx context.Context) error {
 			return err
 		}
 	}
+	defer r.fetchEarly(ctx)()
 	if err := r.loadOrSkip(ctx); err != nil {
 		return err
 	}
@@ -218,43 +238,6 @@ func (r *Rejoiner) Reconsider(ctx context.Context) error {
 		return err
 	}
 	return fmt.Errorf("%w: it was shown a handover that was lost, and its peers follow another", recovery.ErrStartOver)
-}
-
-// replayUpTo replays as much as the peers will serve of what the news promises. It
-// fetches one span while it replays the last.
-func (r *Rejoiner) replayUpTo(ctx context.Context, news catchup.News) error {
-	from, start := r.Replica.Tip(), time.Now()
-	if err := r.Members.Certify(news.Certificate); err != nil || from.Height >= news.Height() {
-		return err
-	}
-	r.Log.Info("catching up", "height", from.Height, "committee", news.Height())
-	spans := make(chan *catchup.Span)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		defer close(spans)
-		err := r.Peers.Fetch(ctx, news, catchup.Point{Height: from.Height, Outcome: from.Outcome}, func(span *catchup.Span) {
-			select {
-			case spans <- span:
-			case <-ctx.Done():
-			}
-		})
-		if errors.Is(err, catchup.ErrOffChain) {
-			return &confirm.DivergedError{Height: from.Height}
-		}
-		return ctx.Err()
-	})
-	group.Go(func() error {
-		for span := range spans {
-			r.noteHurry()
-			if err := r.Replay(ctx, span); err != nil {
-				return err
-			}
-		}
-		_, err := r.Replica.Store.Sync()
-		r.Log.Info("caught up", "height", r.Replica.Tip().Height, "took", time.Since(start))
-		return cmp.Or(err, r.archiveHandovers())
-	})
-	return group.Wait()
 }
 
 // Replay adds certified blocks to the replica.

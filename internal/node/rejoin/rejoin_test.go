@@ -32,6 +32,7 @@ type scene struct {
 	*Rejoiner
 	t         *testing.T
 	certified [7]atomic.Uint64 // the height that each peer shows
+	meshes    [7]*peer.Mesh
 
 	coop    *fixture.Coop
 	applied []*ledger.Applied // from height 1
@@ -57,7 +58,7 @@ func newScene(t *testing.T, oneWay time.Duration) *scene {
 	for i, node := range nodes {
 		mesh := fixture.Must(peer.Listen(peer.Config{Key: fixture.NodeKey(0, i), Network: network.Host(node.Name)}))
 		t.Cleanup(mesh.Close)
-		if i == 0 {
+		if s.meshes[i] = mesh; i == 0 {
 			s.start(mesh)
 		} else {
 			s.certified[i].Store(1)

@@ -53,13 +53,34 @@ func (r *Rejoiner) wantsSnapshotAtOnce() bool {
 	return r.EagerSnapshots || s.History.Height() == 0 || s.Receiving() > 0 || s.Lacking() > 0
 }
 
+// isNear reports whether the node lacks too few blocks to ask for a snapshot. For an eager node that is empty, one is enough.
+func (r *Rejoiner) isNear(news catchup.News) bool {
+	if r.EagerSnapshots && r.Replica.Height() == 0 {
+		return news.Height() == 0
+	}
+	return r.Replica.Height()+catchup.NewsEvery >= news.Height()
+}
+
 func (r *Rejoiner) offer(ctx context.Context) *protocol.Snapshot {
 	height, _ := r.Replica.Progress()
-	offer := r.Peers.Offer(ctx, r.Members.Roster(), height, r.Replica.Store.Receiving())
-	if height, _ = r.Replica.Progress(); offer != nil && offer.Outcome.Height <= height { // The blocks have come meanwhile.
+	begun := r.Replica.Store.Receiving()
+	if begun <= r.uselessUpTo() {
+		begun = 0
+	}
+	offer := r.Peers.Offer(ctx, r.Members.Roster(), height, begun)
+	if offer != nil && offer.Outcome.Height <= r.uselessUpTo() { // The blocks may have come meanwhile.
 		return nil
 	}
 	return offer
+}
+
+// uselessUpTo is the height that a snapshot must be above: the ledger's, and the end of every gap, which no replay gets across.
+func (r *Rejoiner) uselessUpTo() uint64 {
+	height, _ := r.Replica.Progress()
+	for _, gap := range r.Replica.Store.Gaps() {
+		height = max(height, gap.Last)
+	}
+	return height
 }
 
 // awaitOffer asks for a snapshot after a wait, and then again and again. It returns nil only when ctx ends.
@@ -88,7 +109,7 @@ func (r *Rejoiner) hear(ctx context.Context) (news catchup.News, err error) {
 func (r *Rejoiner) FetchUpTo(ctx context.Context, news catchup.News) error {
 	if _, err := r.awaitVerifier(ctx, news.Roster.Epoch()); err != nil {
 		return err
-	} else if r.Replica.Height()+catchup.NewsEvery >= news.Height() {
+	} else if r.isNear(news) {
 		return r.replayUpTo(ctx, news)
 	}
 	var offer *protocol.Snapshot

@@ -28,6 +28,8 @@ const (
 	sourceShare = 32
 	// connectionGrace is how long a device has to begin its request when the node is full.
 	connectionGrace = 2 * time.Second
+	// syncRequests is how many answers a device needs in a row. After each it has that long again, or a full door would close it halfway through its sync.
+	syncRequests = 3
 	// The kernel keeps only so much that the node has yet to read: for a caller in its queue, and for one that has a place.
 	queuedUnread, admittedUnread = 16 << 10, 64 << 10
 	// maxQueued is how many callers may wait in the kernel's queue at one port. Each can make it hold some 20 KB.
@@ -82,6 +84,9 @@ type Door struct {
 	networks map[netip.Prefix]*network
 	held     int    // of memory
 	entered  uint64 // callers so far
+
+	mostPlaces int // in use when seats were lately taken back
+	unseatedAt time.Time
 }
 
 // A network counts the open connections from a range of addresses.
@@ -91,9 +96,14 @@ type network struct {
 }
 
 // ForDevices returns the door of a node's API.
-func ForDevices() *Door {
+func ForDevices() *Door { return forDevices(maxFiles()) }
+
+// forDevices has fewer places if the process has few descriptors, since a node that cannot open a file stops.
+func forDevices(files int) *Door {
 	d := newDoor(maxConnections, sourceShare, ownBodyBytes, connectionGrace)
-	d.memory, d.files = maxMemory, maxFiles()-spareFiles
+	if d.memory, d.files = maxMemory, files-spareFiles; files > 0 {
+		d.limit = min(maxConnections, max(d.files, files/2))
+	}
 	return d
 }
 
@@ -214,7 +224,7 @@ func (d *Door) occupy(c *Conn, now time.Time) (closing *Conn) {
 	d.conns = append(d.conns, c)
 	if full := len(d.conns) > d.limit; full || d.seats.Len() > 0 && len(d.conns)+d.seats.Len() > d.files {
 		if closing = d.makesWayFor(c, now); !full && (closing == c || closing.inUse(now)) {
-			closing = d.seats.Back().Value.(*Conn)
+			closing = d.unseat(now)
 		}
 		d.remove(closing)
 	}
@@ -403,20 +413,27 @@ func (c *Conn) Serving() (done func()) {
 	c.update(func(time.Time) { c.arrived++ })
 	return func() {
 		c.Excuse()
-		c.update(func(time.Time) { c.answered++ })
+		c.update(func(now time.Time) {
+			if c.answered++; c.isMidSync() && c.paidUntil.Before(now.Add(c.door.grace)) {
+				c.paidUntil = now.Add(c.door.grace)
+			}
+		})
 	}
 }
+
+// isMidSync reports whether the last request proved a key, and was among the connection's first.
+func (c *Conn) isMidSync() bool { return c.unproved < 0 && c.answered <= syncRequests }
 
 // CanWait says that the request under way is not urgent. However long the node takes over it, it then keeps a newcomer
 // out only briefly.
 func (c *Conn) CanWait() { c.update(func(now time.Time) { c.excusedUntil = now.Add(c.door.grace) }) }
 
-// Idle is called between requests. It cancels the time that the connection has in hand. If the connection's requests
+// Idle is called between requests. After a sync it cancels the time that the connection has in hand. If the connection's requests
 // prove no key, Idle also waits for its next turn.
 func (c *Conn) Idle() {
 	mustWait := false
 	c.update(func(now time.Time) {
-		if c.answered > 0 {
+		if c.answered > 0 && !c.isMidSync() {
 			c.paidUntil = now
 		}
 		c.unproved++

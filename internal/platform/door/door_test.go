@@ -106,6 +106,22 @@ func TestCallersThatKeepARequestUnderWayCannotHoldEveryPlace(t *testing.T) {
 	})
 }
 
+func TestAFullDoorLetsADeviceFinishItsSyncButNotStayOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDoor(1, sourceShare, 0, connectionGrace)
+		device := knock(d, "192.0.2.1")
+		for answers := 1; answers <= syncRequests+1; answers++ {
+			done := device.Serving()
+			time.Sleep(2 * connectionGrace)
+			device.Earn(1)
+			done()
+			device.Idle()
+			time.Sleep(time.Second)
+			require.Equal(t, answers <= syncRequests, knock(d, "192.0.2.2").gone())
+		}
+	})
+}
+
 func TestOnlyAnAnswerThatWasEarnedPaysForAPlace(t *testing.T) {
 	for earned, stays := range map[int]bool{0: false, 40_000: false, 400_000: true} {
 		synctest.Test(t, func(t *testing.T) {

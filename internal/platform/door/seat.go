@@ -9,27 +9,47 @@ const (
 	// maxSeats is more than a seventh of a region's devices. Each takes about 25 KB.
 	maxSeats = 32_768
 	// spareFiles are the descriptors that are left for the node's store and peers.
-	spareFiles = 2048
+	spareFiles = 1792
 	// sparePlaces is how many callers can have places beside the fullest seats, without costing anybody a seat.
-	sparePlaces = 1024
+	sparePlaces = 1280
+	// crowdMemory is how long the door keeps descriptors for as many places as a crowd has needed. Another wave would take those seats back.
+	crowdMemory = 2 * time.Minute
+	// leastUnused is how many descriptors must be left for a caller to sit down again, and twice as many for a new seat. Otherwise the
+	// next caller would take the seat away, and a device that is hung up on calls again, where one that is told stays away.
+	leastUnused = 128
 	// keptSeats is how many seats are kept for callers that have risen, most of whom sit down again a round trip later.
-	keptSeats = 512
+	keptSeats = 2048
 )
 
 // Sit gives up the connection's place for a seat, and reports whether there was one.
 func (c *Conn) Sit() (seated bool) {
-	c.update(func(time.Time) {
+	c.update(func(now time.Time) {
 		d := c.door
-		free := min(maxSeats, d.files-sparePlaces) - d.seats.Len()
+		free := min(maxSeats, d.files-d.placesNeeded(now)) - d.seats.Len()
+		unused := d.files - d.seats.Len() - len(d.conns)
 		if !c.risen {
-			free -= min(d.risen, keptSeats)
+			free, unused = free-min(d.risen, keptSeats), unused-leastUnused
 		}
-		if seated = c.ctx.Err() == nil && free > 0; seated {
+		if seated = c.ctx.Err() == nil && free > 0 && unused > leastUnused; seated {
 			d.vacate(c)
 			c.seat = d.seats.PushBack(c)
 		}
 	})
 	return seated
+}
+
+// placesNeeded returns how many descriptors are kept from the seats.
+func (d *Door) placesNeeded(now time.Time) int {
+	if now.Sub(d.unseatedAt) > crowdMemory {
+		return sparePlaces
+	}
+	return d.mostPlaces
+}
+
+// unseat returns the caller that must give up its seat.
+func (d *Door) unseat(now time.Time) *Conn {
+	d.mostPlaces, d.unseatedAt = max(d.placesNeeded(now), len(d.conns)), now
+	return d.seats.Back().Value.(*Conn)
 }
 
 // Rise gives a seated connection a place again, as if it were a newcomer. If the caller

@@ -43,6 +43,7 @@ func TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort(t *testing.T) {
 		require.False(t, crowd(d, sparePlaces)[0].Sit())
 		crowd(d, 30)
 		require.Equal(t, []int{sparePlaces + 30, 70}, []int{len(d.conns), d.seats.Len()})
+		require.False(t, d.conns[0].Sit(), "the next caller would take that seat away")
 		time.Sleep(2 * connectionGrace)
 		crowd(d, 30)
 		require.Equal(t, 70, d.seats.Len(), "a caller that has stalled goes before one that sits")
@@ -54,6 +55,39 @@ func TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort(t *testing.T) {
 		crowd(d, 30)
 		require.Equal(t, 40, d.seats.Len(), "but not one whose read is slow, which would call again")
 	})
+}
+
+func TestASecondWaveTakesNoSeatBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := ForDevices()
+		d.files = 3 * sparePlaces
+		fill := func() int {
+			c := knock(d, "192.0.2.1")
+			for c.Sit() {
+				c = knock(d, "192.0.2.1")
+			}
+			c.Close()
+			return d.seats.Len()
+		}
+		fill()
+		for _, c := range crowd(d, 2*sparePlaces) {
+			c.Close()
+		}
+		time.Sleep(time.Minute)
+		seated := fill()
+		for _, c := range crowd(d, 2*sparePlaces) {
+			c.Close()
+		}
+		require.Equal(t, []int{sparePlaces, sparePlaces}, []int{seated, d.seats.Len()})
+		time.Sleep(crowdMemory + time.Second)
+		require.Equal(t, 2*sparePlaces, fill())
+	})
+}
+
+func TestACrowdLeavesTheStoreItsDescriptorsUnderALowLimit(t *testing.T) {
+	d := forDevices(4096)
+	crowd(d, 4096)
+	require.Len(t, d.conns, 4096-spareFiles)
 }
 
 func TestASeatIsKeptForACallerThatHasRisenUntilItLeaves(t *testing.T) {

@@ -99,7 +99,7 @@ func Stream(path string, write func(io.Writer) error) error {
 		return err
 	}
 	defer os.Remove(part.Name())
-	if err = write(part); err == nil {
+	if err = write(&steadyFile{file: part}); err == nil {
 		err = Sync(part)
 	}
 	if err := errors.Join(err, part.Close(), isFree()); err != nil {
@@ -112,6 +112,23 @@ func Stream(path string, write func(io.Writer) error) error {
 		return errors.Join(err, os.Remove(path)) // so that it can be run again
 	}
 	return nil
+}
+
+// syncEvery is how many bytes a steadyFile lets gather.
+const syncEvery = 2 << 20
+
+// A steadyFile syncs as it goes. One sync of a large file would hold up those of any node that shares the disk (journal/walks.md).
+type steadyFile struct {
+	file     *os.File
+	unsynced int
+}
+
+func (s *steadyFile) Write(data []byte) (int, error) {
+	n, err := s.file.Write(data)
+	if s.unsynced += n; err == nil && s.unsynced >= syncEvery {
+		s.unsynced, err = 0, Sync(s.file)
+	}
+	return n, err
 }
 
 // SyncName makes a file's name outlast a power cut.

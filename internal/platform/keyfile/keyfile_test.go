@@ -111,3 +111,19 @@ func TestAStreamedFileHasItsNameOnlyOnceItIsWhole(t *testing.T) {
 		t.Errorf("a file that came meanwhile has %q, beside %q: %v", text, left, err)
 	}
 }
+
+func TestALargeFileIsSyncedAsItIsWritten(t *testing.T) {
+	syncs := synced(t)
+	err := keyfile.Stream(filepath.Join(t.TempDir(), "books"), func(w io.Writer) (err error) {
+		for i := 0; i < 8 && err == nil; i++ {
+			_, err = w.Write(make([]byte, 1<<20))
+		}
+		if len(*syncs) != 4 {
+			t.Errorf("8 MiB were written with %d syncs", len(*syncs))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

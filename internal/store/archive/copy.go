@@ -28,16 +28,26 @@ func (a *Archive) CheckSource(source *Reader) error {
 	return nil
 }
 
+// Progress, unless it is nil, is told how much of a step is done.
+type Progress func(step string, done, total int64)
+
+func (p Progress) show(step string, done, total uint64) {
+	if p != nil {
+		p(step, int64(done), int64(total))
+	}
+}
+
 // CopyFrom takes whatever this archive lacks, or has in a damaged state, from one that has passed CheckSource. Every byte is
 // checked on the way, so damage is never copied; and nothing that is whole here is changed.
 // If it stops at a damaged block, those before it still get their certificates, without which a node could not serve them.
-func (a *Archive) CopyFrom(ctx context.Context, source *Reader) error {
-	return errors.Join(a.mendAll(ctx, source), a.copyBlocks(ctx, source), a.copyCertificates(source), source.lost())
+func (a *Archive) CopyFrom(ctx context.Context, source *Reader, progress Progress) error {
+	return errors.Join(a.mendAll(ctx, source, progress), a.copyBlocks(ctx, source, progress), a.copyCertificates(source), source.lost())
 }
 
 // mendAll reads every volume, since nothing else reads a backup until it is needed.
-func (a *Archive) mendAll(ctx context.Context, source *Reader) (failed error) {
+func (a *Archive) mendAll(ctx context.Context, source *Reader, progress Progress) (failed error) {
 	for height := uint64(1); height <= a.Height() && ctx.Err() == nil; {
+		progress.show("Checking the blocks that were copied before", height, a.Height())
 		next, err := a.Check(height)
 		if damage, ok := errors.AsType[*DamageError](err); ok {
 			a.log.Warn("mending the copy; if this happens again, replace its disk", "file", damage.Path, "height", damage.Height)
@@ -64,7 +74,7 @@ func (r *Reader) fetch(ctx context.Context, height uint64) (blocks [][]byte, err
 	return blocks, ctx.Err()
 }
 
-func (a *Archive) copyBlocks(ctx context.Context, source *Reader) error {
+func (a *Archive) copyBlocks(ctx context.Context, source *Reader, progress Progress) error {
 	for block, err := range source.Blocks(a.Height() + 1) {
 		if err = errors.Join(err, ctx.Err()); err == nil {
 			err = a.Append(block)
@@ -72,6 +82,7 @@ func (a *Archive) copyBlocks(ctx context.Context, source *Reader) error {
 		if err != nil {
 			return err
 		}
+		progress.show("Copying blocks", block.Height, source.Height())
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func TestACopyThatStopsAtADamagedOldBlockHasTheCertificatesBeforeIt(t *testing.T
 
 	target := fixture.Must(Open(disk.OS, t.TempDir(), DefaultVolumeSize, log))
 	defer target.Close()
-	require.ErrorIs(t, target.CopyFrom(t.Context(), fixture.Must(OpenReader(disk.OS, from))), disk.ErrDamaged)
+	require.ErrorIs(t, target.CopyFrom(t.Context(), fixture.Must(OpenReader(disk.OS, from)), nil), disk.ErrDamaged)
 	height := fixture.Must(target.Sync())
 	require.NotZero(t, height)
 	require.Equal(t, height, fixture.Must(target.LastCertificate()).Height)
@@ -65,7 +65,7 @@ func TestCopyingAgainMendsTheCopyOrFails(t *testing.T) {
 			require.NoError(t, errors.Join(source.Close(), os.CopyFS(to, os.DirFS(from)), c.mishap(from, to)))
 
 			target := fixture.Must(Open(disk.OS, to, 100, log))
-			err := errors.Join(target.CopyFrom(t.Context(), fixture.Must(OpenReader(disk.OS, from))), target.Close())
+			err := errors.Join(target.CopyFrom(t.Context(), fixture.Must(OpenReader(disk.OS, from)), nil), target.Close())
 			if c.fails {
 				require.ErrorIs(t, err, disk.ErrDamaged)
 				return

@@ -10,12 +10,17 @@ import (
 
 // Inspect finds, in an archive that nobody is writing, the damage that reading its blocks would not
 // meet: in the certificates, and at the very end.
-func Inspect(fsys disk.FS, folder string) error { return inspect(fsys, folder, true) }
+func Inspect(fsys disk.FS, folder string) error { return InspectFrom(fsys, folder, 0) }
+
+// InspectFrom is Inspect, but reads no certificates of the volumes before the one that has a height.
+func InspectFrom(fsys disk.FS, folder string, height uint64) error {
+	return inspect(fsys, folder, height, true)
+}
 
 // InspectEnd is Inspect, but finds only what costs blocks, and a last block that is cut short is such.
-func InspectEnd(fsys disk.FS, folder string) error { return inspect(fsys, folder, false) }
+func InspectEnd(fsys disk.FS, folder string) error { return inspect(fsys, folder, 0, false) }
 
-func inspect(fsys disk.FS, folder string, certificates bool) error {
+func inspect(fsys disk.FS, folder string, from uint64, certificates bool) error {
 	r := new(Reader)
 	_, tail, err := r.load(fsys, folder)
 	if err != nil {
@@ -28,7 +33,10 @@ func inspect(fsys disk.FS, folder string, certificates bool) error {
 		return err
 	}
 	firsts, err := r.certificates.Heights()
-	for _, first := range firsts {
+	for i, first := range firsts {
+		if i+1 < len(firsts) && firsts[i+1] <= from {
+			continue
+		}
 		all, whole, err := r.readCertificates(first)
 		switch {
 		case err != nil && certificates:

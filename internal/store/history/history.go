@@ -59,6 +59,7 @@ type Index struct {
 	mu       sync.RWMutex
 	progress progress
 	heads    heads
+	shelves  []shelf // of the latest generations on disk, oldest first; replaced, and never changed
 	growing  *generation
 	ended    *generation   // nil unless it is being written
 	advanced chan struct{} // closed when progress next changes

@@ -81,7 +81,7 @@ func (r *reader) entry(b body, h *head, to protocol.AccountID) (e protocol.Entry
 		e.GrantedAt = h.granted
 	}
 	age, m := binary.Varint(b[1+n:])
-	e.To, e.Amount, e.Time, e.Ref = to, protocol.Amount(first>>formBits), int64(h.time/1000)-age, r.text(b[1+n+m:])
+	e.To, e.Amount, e.Time, e.Ref = to, protocol.Amount(first>>formBits), int64(h.time/1000)-age, r.room.text(b[1+n+m:])
 	return e
 }
 

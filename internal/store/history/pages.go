@@ -52,6 +52,10 @@ const tableHeader, pageRecord = 24, 16
 
 func readTable(key, value []byte) table {
 	_, last := splitPairKey(key)
+	return tableOf(last, value)
+}
+
+func tableOf(last uint64, value []byte) table {
 	return table{binary.BigEndian.Uint64(value), last, binary.BigEndian.Uint64(value[8:]), int64(binary.BigEndian.Uint64(value[16:])), value[tableHeader:]}
 }
 
@@ -126,6 +130,7 @@ func (p *page) next() bool {
 type pageWriter struct {
 	x     *Index
 	batch *pebble.Batch
+	shelf shelf
 	start uint64
 	end   progress
 	err   error
@@ -139,7 +144,7 @@ type pageWriter struct {
 }
 
 func (x *Index) writeGeneration(g *generation, at progress) error {
-	w := &pageWriter{x: x, batch: x.db.NewBatch(), start: g.start, end: at}
+	w := &pageWriter{x: x, batch: x.db.NewBatch(), shelf: shelf{start: g.start, last: at.Postings}, start: g.start, end: at}
 	defer w.batch.Close()
 	if g.count > 0 {
 		sheet, err := x.beginSheet(g, at)
@@ -164,7 +169,11 @@ func (x *Index) writeGeneration(g *generation, at progress) error {
 	}
 	value, _ := binary.Append(nil, binary.BigEndian, saved{at, x.written, x.sheetDebt})
 	_ = w.batch.Set(progressKey, value, nil)
-	return w.batch.Commit(pebble.NoSync)
+	err := w.batch.Commit(pebble.NoSync)
+	if err == nil && g.count > 0 {
+		x.shelve(w.shelf)
+	}
+	return err
 }
 
 func (w *pageWriter) add(account protocol.AccountID, at position, b body) {
@@ -206,6 +215,7 @@ func (w *pageWriter) endPage() {
 func (w *pageWriter) endTable() {
 	if w.endPage(); len(w.table) > 0 {
 		_ = w.batch.Set(tableKey(w.group, w.end.Postings), w.table, nil)
+		w.shelf.add(w.group, w.table)
 	}
 	w.table, w.size = w.table[:0], 0
 }

@@ -40,6 +40,11 @@ func decodeCursor(b []byte) (c cursor, err error) {
 // Statement answers a QueryStatement. Like every read, it waits until q.Height has been indexed,
 // and its answer is the same on every node.
 func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Statement, error) {
+	return x.StatementIn(ctx, q, new(Room))
+}
+
+// StatementIn is Statement for a caller that lends a room. The page lasts until the next is made there.
+func (x *Index) StatementIn(ctx context.Context, q *protocol.Query, room *Room) (*protocol.Statement, error) {
 	top, place := q.Height, q.Cursor
 	height, atHeight := protocol.HeightOfCursor(place)
 	when, atTime := protocol.TimeOfCursor(place)
@@ -53,7 +58,7 @@ func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Sta
 	if err != nil {
 		return nil, err
 	}
-	page := &protocol.Statement{Entries: []protocol.Line{}}
+	page := &protocol.Statement{Entries: slices.Grow(room.page[:0], 1)}
 	err = x.read(ctx, q.Height, func(r *reader) {
 		within := walk{account: q.Account, low: 1, high: r.now.Postings, backward: q.Newest, since: q.Since}
 		if q.Newest && r.now.Height > top+nearBlocks {
@@ -71,7 +76,7 @@ func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Sta
 		case height > 0 && !q.Newest:
 			within.low = r.lastAt(height-1) + 1
 		}
-		page.Entries = r.page[:0]
+		r.room = room
 		r.statement(within, func(number, height uint64, lines func() []protocol.Line) bool {
 			switch {
 			case q.Newest && height <= q.Since:
@@ -83,7 +88,7 @@ func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Sta
 			}
 			return fill(page, q, lines(), cursor{Posting: number})
 		})
-		r.page, page.Entries = page.Entries, append([]protocol.Line{}, page.Entries...)
+		room.page = page.Entries
 	})
 	if err != nil {
 		return nil, err
@@ -100,18 +105,18 @@ func (r *reader) statement(w walk, visit func(number, height uint64, lines func(
 	)
 	linesOf := func() []protocol.Line {
 		if whole {
-			r.lines = r.linesOf(number, w.account, r.lines)
+			r.lines = r.linesOf(number, &h, w.account, r.lines)
 		} else if w.backward {
 			slices.Reverse(r.lines)
 		}
 		return r.lines
 	}
-	w.visit = func(at position, b body) bool {
+	w.visit = func(at position, b body, its *head) bool {
 		if at.number() != number {
 			if number > 0 && !visit(number, h.height, linesOf) {
 				return false
 			}
-			number, h, r.lines = at.number(), r.head(at.number()), r.lines[:0]
+			number, h, r.lines = at.number(), *its, r.lines[:0]
 			whole = h.account == w.account || h.device == 0
 		}
 		if !whole && !h.bounces(w.account) && r.err == nil { // An account does not see what bounced before it was opened.
@@ -127,15 +132,39 @@ func (r *reader) statement(w walk, visit func(number, height uint64, lines func(
 }
 
 // linesOf appends the lines of a posting that are in an account's statement.
-func (r *reader) linesOf(number uint64, account protocol.AccountID, lines []protocol.Line) []protocol.Line {
+func (r *reader) linesOf(number uint64, h *head, account protocol.AccountID, lines []protocol.Line) []protocol.Line {
+	if more, ok := r.recentRun(number, h, lines); ok {
+		return more
+	}
 	p := r.posting(number)
 	lines = slices.Grow(lines, p.Run.Count)
-	for line := range p.Lines() {
+	for line := range p.PeekLines() {
 		if p.Shows(&line, account) {
 			lines = append(lines, line)
 		}
 	}
 	return lines
+}
+
+// recentRun appends the lines of a run from its items, if they are in memory and none has bounced. A sync's news
+// begins with the run that it has just brought, which would otherwise cost a seek, and a read of the archive.
+func (r *reader) recentRun(number uint64, h *head, lines []protocol.Line) (_ []protocol.Line, ok bool) {
+	in := slices.IndexFunc(r.chains, func(c chain) bool { return number-c.start-1 < uint64(len(c.postings)) })
+	if in < 0 || h.device == 0 {
+		return nil, false
+	}
+	g := &r.chains[in]
+	lines = slices.Grow(lines, int(h.count))
+	for i, n := g.postings[number-g.start-1].first+1, uint64(0); n < uint64(h.count); i, n = i+1, n+1 {
+		to := g.item(i).account
+		if h.bounces(to) {
+			return nil, false
+		}
+		_, b := g.read(i)
+		lines = lines[:len(lines)+1]
+		h.describe(&lines[len(lines)-1], h.first+n, new(r.entry(b, h, to)))
+	}
+	return lines, true
 }
 
 // fill adds a posting's lines to a page, from a cursor on, and reports whether all of them fitted.

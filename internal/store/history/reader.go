@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sort"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,20 +17,25 @@ import (
 
 // A reader serves one query. It keeps its first error, and what it returns after that counts for nothing.
 type reader struct {
-	x     *Index
-	now   progress
-	err   error
-	rows  map[byte]*pebble.Iterator // by the kind of row
-	texts strings.Builder
+	x       *Index
+	now     progress
+	err     error
+	rows    map[byte]*pebble.Iterator // by the kind of row
+	room    *Room
+	shelves []shelf // as of inMemory
+	chains  []chain // likewise
 	*scratch
 }
 
 // scratch is the memory that a query needs only while it runs, which is far more than its answer.
 type scratch struct {
-	buffer      []byte
-	found       []found // in the buffer
-	lines, page []protocol.Line
-	searches    []search
+	buffer   []byte
+	found    []found     // in the buffer
+	heads    [batch]head // of some items; a height of 0 means that one is not in memory
+	lines    []protocol.Line
+	places   []int32 // in the query, sorted by spend
+	sales    []want
+	searches []search
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -42,7 +46,7 @@ func (x *Index) read(ctx context.Context, height uint64, use func(*reader)) erro
 }
 
 func (x *Index) browse(now progress, use func(*reader)) error {
-	r := &reader{x: x, now: now, rows: map[byte]*pebble.Iterator{}, scratch: scratches.Get().(*scratch)}
+	r := &reader{x: x, now: now, rows: map[byte]*pebble.Iterator{}, room: new(Room), scratch: scratches.Get().(*scratch)}
 	defer scratches.Put(r.scratch)
 	use(r)
 	for _, rows := range r.rows {
@@ -99,15 +103,18 @@ func (r *reader) row(number uint64) row {
 	return p
 }
 
-// posting is row, with a long run's entries fetched from the archive.
+// posting is row, with a long run's entries fetched from the archive. The entries last as long as the room.
 func (r *reader) posting(number uint64) protocol.Posting {
 	p := r.row(number)
 	if p.part.Size > 0 && r.err == nil {
 		if p.Run.Data, r.err = r.x.archive.ReadPart(p.part); r.err != nil && r.err != archive.ErrOtherPart {
 			r.err = archiveError{r.err}
 		} else if r.err == nil && p.packed {
-			p.Run.Data, r.err = protocol.UnpackEntries(p.Run.Data, p.Run.Count)
+			p.Run.Data, r.err = protocol.UnpackEntries(r.room.spare(protocol.UnpackedSize(p.Run.Data, p.Run.Count)), p.Run.Data, p.Run.Count)
+			r.room.keep(p.Run.Data)
 		}
+	} else {
+		p.Run.Data = r.room.clone(p.Run.Data)
 	}
 	return p.Posting
 }
@@ -137,32 +144,14 @@ func (r *reader) runFrom(id protocol.SpendID) uint64 {
 	return number
 }
 
-// tableFrom returns a group's table in the first generation that has one, and that ends at a posting or later.
-func (r *reader) tableFrom(g group, number uint64) (table, bool) {
-	key, value, ok := r.seek(tableKey(g, number), pairPrefix)
-	if !ok {
-		return table{}, false
-	}
-	return readTable(key, value), true
-}
-
 // inMemory returns an account's view of the generations that are not on disk yet, oldest first. Call it before
 // any table is read: the tables then have all the postings up to the first one's start.
 func (r *reader) inMemory(account protocol.AccountID) (chains []chain) {
 	r.x.mu.RLock()
 	defer r.x.mu.RUnlock()
-	if r.x.ended != nil {
+	if r.shelves = r.x.shelves; r.x.ended != nil {
 		chains = append(chains, r.x.ended.chainOf(account))
 	}
-	return append(chains, r.x.growing.chainOf(account))
-}
-
-// text makes a string of b. One allocation serves many.
-func (r *reader) text(b []byte) string {
-	if r.texts.Cap()-r.texts.Len() < len(b) {
-		r.texts.Reset()
-		r.texts.Grow(1 << 10)
-	}
-	r.texts.Write(b)
-	return r.texts.String()[r.texts.Len()-len(b):]
+	r.chains = append(chains, r.x.growing.chainOf(account))
+	return r.chains
 }

@@ -12,7 +12,7 @@ import (
 // A search is for one spend, however often a query names it.
 type search struct {
 	protocol.SpendID
-	low, high int32  // its places in the query, as a range of telling.places
+	low, high int32  // its places in the query, as a range of scratch.places
 	number    uint64 // of its run
 	head      head
 }
@@ -36,24 +36,24 @@ func upTo(wants []want, number uint64) (these, rest []want) {
 // A telling is the work on one query's spends.
 type telling struct {
 	*reader
-	q      *protocol.Query
-	views  []protocol.SpendView
-	places []int32         // in the query, sorted by spend
-	told   []protocol.Line // which the views point into
+	q     *protocol.Query
+	views []protocol.SpendView
+	told  []protocol.Line // which the views point into
 }
 
 // Tell fills in the Line and Bounced of those of q's spends that the ledger has found confirmed.
 //
 // Only a confirmed spend takes time to look up. So each is looked up once, or a stranger could name it thousands of times, and time the answer.
 func (x *Index) Tell(ctx context.Context, q *protocol.Query, views []protocol.SpendView) error {
-	return x.TellInto(ctx, q, views, new([]protocol.Line))
+	return x.TellIn(ctx, q, views, new(Room))
 }
 
-// TellInto is Tell for a caller that lends the memory which the views will point into.
-func (x *Index) TellInto(ctx context.Context, q *protocol.Query, views []protocol.SpendView, lines *[]protocol.Line) error {
-	*lines = slices.Grow((*lines)[:0], len(q.Spends))
+// TellIn is Tell for a caller that lends the room which the views will point into.
+func (x *Index) TellIn(ctx context.Context, q *protocol.Query, views []protocol.SpendView, room *Room) error {
+	room.told = slices.Grow(room.told[:0], len(q.Spends))
 	err := x.read(ctx, q.Height, func(r *reader) {
-		t := &telling{reader: r, q: q, views: views, told: *lines}
+		r.room = room
+		t := &telling{reader: r, q: q, views: views, told: room.told}
 		t.listSearches()
 		own, sales := t.findRuns()
 		t.tellSales(ctx, sales)
@@ -62,9 +62,31 @@ func (x *Index) TellInto(ctx context.Context, q *protocol.Query, views []protoco
 	return cmp.Or(err, ctx.Err())
 }
 
+// MarkRecent sets Confirmed in those views whose spends were confirmed by a height, in their device's latest run.
+// It uses only the memory that Tell will need anyway, and so costs far less than asking the ledger.
+func (x *Index) MarkRecent(height uint64, views []protocol.SpendView) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	var numbers [batch]uint64
+	var heads [batch]head
+	for views := range slices.Chunk(views, batch) { // Each loop is short, so that its misses of the cache overlap.
+		for i := range views {
+			numbers[i] = x.heads.latest.get(views[i].Device % deviceBuckets)
+		}
+		for i := range views {
+			if h := x.heads.numbered(numbers[i]); h != nil {
+				heads[i] = *h
+			}
+		}
+		for i := range views {
+			views[i].Confirmed = heads[i].has(views[i].SpendID) && heads[i].height <= height
+		}
+	}
+}
+
 func (t *telling) listSearches() {
 	ids := t.q.Spends
-	t.places, t.searches = make([]int32, len(ids)), t.searches[:0]
+	t.places, t.searches = slices.Grow(t.places[:0], len(ids))[:len(ids)], t.searches[:0]
 	for i := range t.places {
 		t.places[i] = int32(i)
 	}
@@ -87,7 +109,8 @@ func (t *telling) findRuns() (own, sales []want) {
 	t.x.mu.RLock()
 	t.x.heads.find(t.searches)
 	t.x.mu.RUnlock()
-	sales = make([]want, 0, len(t.searches))
+	t.sales = slices.Grow(t.sales[:0], len(t.searches))
+	sales = t.sales
 	for i := range t.searches {
 		s := &t.searches[i]
 		if s.number == 0 {

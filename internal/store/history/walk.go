@@ -1,10 +1,7 @@
 package history
 
 import (
-	"runtime"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -15,7 +12,7 @@ type walk struct {
 	low, high uint64
 	backward  bool
 	since     uint64 // Going backward, it leaves out the generations that end at this height or below.
-	visit     func(position, body) (more bool)
+	visit     func(position, body, *head) (more bool)
 }
 
 // take follows a walk over the generations on disk and those in memory, and reports whether it came to the end.
@@ -23,7 +20,7 @@ func (r *reader) take(w walk) bool {
 	chains, older := r.inMemory(w.account), w
 	oldest := chains[0]
 	older.high = min(w.high, oldest.start)
-	stops := func(c chain) bool { return !c.take(w) }
+	stops := func(c chain) bool { return !r.takeChain(w, &c) }
 	if w.backward {
 		slices.Reverse(chains)
 		return !slices.ContainsFunc(chains, stops) && (oldest.above <= w.since || r.takeBackward(older))
@@ -48,17 +45,53 @@ func (r *reader) takeBackward(w walk) bool {
 	if t, ok := r.tableFrom(groupOf(w.account), w.high); ok && t.height > w.since && !r.takeTable(w, &t) {
 		return false
 	}
-	above := tableKey(groupOf(w.account), w.high)
-	for step := func(rows *pebble.Iterator) bool { return rows.SeekLT(above) }; ; step = (*pebble.Iterator).Prev {
-		key, value, ok := r.move(above[:pairPrefix], step)
-		if !ok {
-			return true
-		} else if t := readTable(key, value); t.height <= w.since {
-			return true
+	for t := range r.tablesBefore(groupOf(w.account), w.high) {
+		if t.height <= w.since {
+			break
 		} else if !r.takeTable(w, &t) {
 			return false
 		}
 	}
+	return true
+}
+
+// takenTogether is small, since a walk backward often wants only the newest few.
+const takenTogether = 16
+
+// takeChain visits a walk's items in a chain, and reports whether the walk should go on.
+func (r *reader) takeChain(w walk, c *chain) bool {
+	var room [takenTogether]uint32
+	indexes := room[:0]
+	for next := c.from; next > 0; next = c.item(next - 1).earlier {
+		number := c.start + uint64(c.item(next-1).posting) + 1
+		if number < w.low {
+			break
+		} else if number > w.high {
+			continue
+		} else if indexes = append(indexes, next-1); w.backward && len(indexes) == takenTogether {
+			if !r.visitChain(w, c, indexes) {
+				return false
+			}
+			indexes = indexes[:0]
+		}
+	}
+	if !w.backward {
+		slices.Reverse(indexes)
+	}
+	return r.visitChain(w, c, indexes)
+}
+
+func (r *reader) visitChain(w walk, c *chain, indexes []uint32) bool {
+	var items [takenTogether]found
+	for some := range slices.Chunk(indexes, takenTogether) {
+		for n, i := range some { // a short loop, whose misses of the cache overlap
+			items[n].at, items[n].body = c.read(i)
+		}
+		if !r.visit(w, items[:len(some)]) {
+			return false
+		}
+	}
+	return true
 }
 
 // takeTable visits a walk's items in one table, and reports whether the walk should go on.
@@ -88,7 +121,7 @@ func (r *reader) takeTable(w walk, t *table) bool {
 			slices.Reverse(r.found)
 		}
 		for some := range slices.Chunk(r.found, batch) {
-			if r.warmHeads(some); r.err != nil || slices.ContainsFunc(some, func(f found) bool { return !w.visit(f.at, f.body) }) {
+			if !r.visit(w, some) {
 				return false
 			}
 		}
@@ -104,15 +137,29 @@ type found struct {
 	body body
 }
 
-// warmHeads fetches the heads of some items from memory together, so that their misses of the processor's cache overlap.
-func (r *reader) warmHeads(some []found) {
+// visit visits up to a batch of items, and reports whether the walk should go on. It fetches
+// their heads from memory together, so that the misses of the processor's cache overlap.
+func (r *reader) visit(w walk, some []found) bool {
 	r.x.mu.RLock()
-	defer r.x.mu.RUnlock()
-	var sum uint64
 	for i := range some {
 		if h := r.x.heads.numbered(some[i].at.number()); h != nil {
-			sum += h.first + h.earlier // its two ends
+			r.heads[i] = *h
+		} else {
+			r.heads[i].height = 0
 		}
 	}
-	runtime.KeepAlive(sum)
+	r.x.mu.RUnlock()
+	for i, f := range some {
+		switch h := &r.heads[i]; {
+		case h.height > 0:
+		case i > 0 && some[i-1].at.number() == f.at.number():
+			*h = r.heads[i-1]
+		default:
+			*h = r.head(f.at.number())
+		}
+		if r.err != nil || !w.visit(f.at, f.body, &r.heads[i]) {
+			return false
+		}
+	}
+	return true
 }

@@ -46,7 +46,7 @@ func Shown(t *testing.T, bug int, reason string) bool {
 
 var (
 	errSkipped = errors.New("its test was skipped, which shows nothing")
-	errGone    = errors.New("its test passes now; take the mark off, and the bug out of the README's known issues")
+	errGone    = errors.New("its test passes now; take the mark off, and the bug out of docs/limits.md")
 
 	message = regexp.MustCompile(`(?m)^ +\S+\.go:\d+: (.*)$`)
 )

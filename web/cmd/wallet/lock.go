@@ -28,7 +28,8 @@ type program struct {
 func start(name, near string) (err error) {
 	began := time.Now()
 	awake := func() time.Duration { return time.Since(began) } // by performance.now, and not by the date
-	p := &program{config: wallet.Config{Handovers: bridge.Handovers(), Transport: bridge.NewTransport(near), Near: near, Now: time.Now, Awake: awake}}
+	transport := bridge.NewTransport(near)
+	p := &program{config: wallet.Config{Handovers: bridge.Handovers(), Transport: transport, Greeting: transport.Greeting, Near: near, Now: time.Now, Awake: awake}}
 	if p.config.Roster, err = bridge.Roster(); err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"view":    bridge.Func(p.view),
 		"sync":    bridge.Func(p.sync),
 		"setLock": bridge.Func(p.setLock),
+		"hurry":   bridge.Func(w.Hurry),
 		"trouble": bridge.Func(w.Trouble),
 		"learn":   bridge.Func(w.Learn),
 

@@ -24,6 +24,17 @@ func (p pages) Lock() ([]byte, error) { return pageOf(await(p.handle, "lock")) }
 
 func (p pages) Read(number uint64) ([]byte, error) { return pageOf(await(p.handle, "read", number)) }
 
+func (p pages) Numbers() (numbers []uint64, _ error) {
+	array, err := await(p.handle, "numbers")
+	if err != nil {
+		return nil, readFailure(err)
+	}
+	for i := range array.Length() {
+		numbers = append(numbers, uint64(array.Index(i).Float()))
+	}
+	return numbers, nil
+}
+
 func pageOf(array js.Value, err error) ([]byte, error) {
 	if err != nil {
 		return nil, readFailure(err)

@@ -66,8 +66,8 @@ func (l *longText) Read(b []byte) (int, error) {
 // Fail tells the page why the program cannot start.
 func Fail(err error) { host().Call("fail", string(protocol.CodeOf(err)), err.Error()) }
 
-// TellUpgrading tells the page that its calls wait for the storage to be upgraded.
-func TellUpgrading() { js.Global().Call("postMessage", map[string]any{"upgrading": true}) }
+// TellUpgrading tells the page that its calls wait for the storage to be upgraded, and how far that has got.
+func TellUpgrading(done float64) { js.Global().Call("postMessage", map[string]any{"upgrading": done}) }
 
 // Serve has the page's calls answered from now on, each in a goroutine of its own, so
 // that a payment never waits for a sync. It adds the methods for QR codes.

@@ -29,12 +29,13 @@ type Transport struct {
 // A link is what is known of the browser's connection to a node.
 type link struct {
 	handshake time.Duration
+	notices   []byte
 	replied   time.Time
 }
 
 // NewTransport makes a Transport. The page may already be connecting to the node at the web address near.
 func NewTransport(near string) *Transport {
-	t := &Transport{links: map[string]link{near: {untimedHandshake, time.Now()}}}
+	t := &Transport{links: map[string]link{near: {handshake: untimedHandshake, replied: time.Now()}}}
 	t.Carrier = t.post
 	return t
 }
@@ -50,9 +51,12 @@ func (t *Transport) Connect(ctx context.Context, node protocol.Node) (time.Durat
 		return 0, err
 	}
 	defer reply.Close()
-	_, err = wire.ReadReply(reply) // a browser drops a connection whose reply is left unread
-	return t.edit(node, func(l *link) { l.handshake = time.Since(began) }).handshake, err
+	greeting, err := wire.ReadReply(reply) // a browser drops a connection whose reply is left unread
+	return t.edit(node, func(l *link) { l.handshake, l.notices = time.Since(began), greeting.Notices }).handshake, err
 }
+
+// Greeting is for client.Options.
+func (t *Transport) Greeting(node protocol.Node) []byte { return t.edit(node, func(*link) {}).notices }
 
 // Handshake returns the quickest of the last handshakes with each node, or 0 if none has been timed.
 func (t *Transport) Handshake() (least time.Duration) {

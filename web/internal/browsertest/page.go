@@ -20,7 +20,7 @@ type Page struct {
 
 	mu       sync.Mutex
 	problems []string
-	attacked bool
+	mayThrow bool
 }
 
 // Open opens a phone-sized tab. The test fails if a script on it throws, or breaks the security policy.
@@ -55,16 +55,19 @@ func (p *Page) watchForProblems() {
 	p.t.Cleanup(func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if len(p.problems) > 0 && !p.attacked {
+		if len(p.problems) > 0 && !p.mayThrow {
 			p.t.Errorf("the page's exceptions and breaches of policy: %q", p.problems)
 		}
 	})
 }
 
+// MayThrow keeps the page's exceptions and breaches of policy from failing the test.
+func (p *Page) MayThrow() { p.mayThrow = true }
+
 // Attack runs a JavaScript function in the page. It must throw, and the browser must report that the security policy stopped it.
 func (p *Page) Attack(function string, args ...any) {
 	p.t.Helper()
-	p.attacked = true
+	p.MayThrow()
 	outcome := p.Eval(`async (...args) => {
 		window.reported = false;
 		addEventListener("securitypolicyviolation", () => (window.reported = true), { once: true });

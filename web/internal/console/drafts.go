@@ -28,11 +28,12 @@ type paper struct {
 
 	// The recovery keys that the orders bring in derive from Salt and the
 	// drafter's own key, so the browser's disk alone gives none of them away.
-	Drafter protocol.PublicKey
-	Salt    protocol.Hash
-	Members []protocol.Opening // as they were given, if the orders open accounts
-	Source  protocol.Hash      // of an import's file
-	Wish    protocol.ShortHash // what was filled in to draft it
+	Drafter  protocol.PublicKey
+	Salt     protocol.Hash
+	Members  []protocol.Opening // as they were given, if the orders open accounts
+	Source   protocol.Hash      // of an import's file
+	BooksRef string             // as in protocol.Books
+	Wish     protocol.ShortHash // what was filled in to draft it
 
 	Sent   bool // to the inbox
 	Done   bool
@@ -169,8 +170,20 @@ func (s Steward) draftBasis(ctx context.Context) (protocol.Outcome, error) {
 	return s.client.Resumed(ctx)
 }
 
+// A MemberFile is a table of members, and the reference of their books.
+type MemberFile struct {
+	Text string `json:"text"`
+	Ref  string `json:"ref"`
+}
+
+// identify returns the reference as the ledger has it, and the Source of the import's paper.
+func (f MemberFile) identify() (ref string, source protocol.Hash, err error) {
+	ref, err = steward.BooksRef(f.Ref)
+	return ref, protocol.HashOf([]byte(ref + f.Text)), err
+}
+
 // Import drafts the orders that open the accounts in a CSV file.
-func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
+func (s Steward) Import(ctx context.Context, file MemberFile) (Ref, error) {
 	list, err := steward.ParseMembers([]byte(file.Text))
 	if err != nil {
 		return Ref{}, err
@@ -179,7 +192,9 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 		return Ref{}, protocol.Errorf("long_import", "the console imports up to %d members at a time", maxImport)
 	}
 	p := s.newPaper(file)
-	p.Source = protocol.HashOf([]byte(file.Text))
+	if p.BooksRef, p.Source, err = file.identify(); err != nil {
+		return Ref{}, err
+	}
 	if !s.client.Roster().Committee().IsSteward(p.Drafter) {
 		p.Salt = p.Source // The clerk cannot look for names, so only the same keys keep a file from being opened twice.
 	}
@@ -213,7 +228,7 @@ func (s Steward) open(ctx context.Context, p *paper, members []protocol.Opening)
 		return Ref{}, err
 	}
 	p.Members = members
-	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Seen: s.client.Roster().PointOf(now), Expires: now.Time.Add(protocol.PeriodOf(steward.DraftLife)), Invite: true}.Orders()
+	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Seen: s.client.Roster().PointOf(now), Expires: now.Time.Add(protocol.PeriodOf(steward.DraftLife)), Invite: true, Ref: p.BooksRef}.Orders()
 	if err := s.checkClerk(ctx, p.Orders); err != nil {
 		return Ref{}, err
 	}

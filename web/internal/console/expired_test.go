@@ -21,7 +21,7 @@ func TestAClerksImportThatExpiredPartDoneOpensOnlyWhatIsLeft(t *testing.T) {
 			committee, key := ledgertest.New(t), ledgertest.NewKey()
 			committee.Order(protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1_00, Accounts: 2000}})
 			clerk := Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), key}
-			file := File{Text: "name,limit\n"}
+			file := MemberFile{Text: "name,limit\n"}
 			for i := range protocol.MaxOpenings + 1 {
 				file.Text += fmt.Sprintf("Member %d,1\n", i)
 			}
@@ -48,7 +48,7 @@ func TestAClerksImportThatExpiredPartDoneOpensOnlyWhatIsLeft(t *testing.T) {
 func TestAProposedImportThatTheInboxHasDroppedIsDraftedAgainAndOpensOnlyWhatIsLeft(t *testing.T) {
 	committee := ledgertest.New(t)
 	ada := Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), committee.Stewards[0]}
-	file := File{Text: "name,limit\n"}
+	file := MemberFile{Text: "name,limit\n"}
 	for i := range protocol.MaxOpenings + 1 {
 		file.Text += fmt.Sprintf("Member %d,1\n", i)
 	}

@@ -93,7 +93,7 @@ func TestAnApproverIsShownUntilWhenANumberThatIsGivenOutCanBeMeant(t *testing.T)
 // The browser sees an import done in one history, and then follows another that has lost it, or has not.
 func TestAnOrderThatAnAcceptedLossTookIsNotShownAsDoneAndItsImportCanBeGivenAgain(t *testing.T) {
 	for _, survives := range []bool{false, true} {
-		drafts, file := new(device.Memory), File{Text: "Name,Limit\nAna,1\nBo,1\n"}
+		drafts, file := new(device.Memory), MemberFile{Text: "Name,Limit\nAna,1\nBo,1\n"}
 		consoleOf := func(c *ledgertest.Committee, steward int) Steward {
 			return Steward{Open(c.Founding, clienttest.Nodes{Committee: c}, drafts.Clone(), c.Now), c.Stewards[steward]}
 		}

@@ -100,7 +100,7 @@ type Phrase struct {
 }
 
 func describe(roster *protocol.Roster, actions []protocol.Action) (sentences [][]Phrase) {
-	opening := protocol.Action{Kind: actions[0].Kind}
+	opening := protocol.Action{Kind: actions[0].Kind, Books: actions[0].Books}
 	for _, action := range actions {
 		if action.Kind.Opens() {
 			opening.Openings = append(opening.Openings, action.Openings...)

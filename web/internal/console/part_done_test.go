@@ -19,7 +19,7 @@ func TestAClerksSameFileNeedsOnlyTheAllowanceForWhatIsLeft(t *testing.T) {
 	browser := func() Steward {
 		return Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), key}
 	}
-	file := File{Text: "name,limit\n"}
+	file := MemberFile{Text: "name,limit\n"}
 	for i := range 500 {
 		file.Text += fmt.Sprintf("Member %d,1\n", i)
 	}
@@ -33,6 +33,6 @@ func TestAClerksSameFileNeedsOnlyTheAllowanceForWhatIsLeft(t *testing.T) {
 	require.Len(t, first, 500)
 	require.Equal(t, first, open(browser()))
 
-	_, err := browser().Import(t.Context(), File{Text: file.Text + "Another,1\n"})
+	_, err := browser().Import(t.Context(), MemberFile{Text: file.Text + "Another,1\n"})
 	fixture.WantCode(t, err, protocol.BeyondClerk)
 }

@@ -36,7 +36,7 @@ func TestAnImportIsApprovedOverASlowLinkAndASilentOneIsGivenUp(t *testing.T) {
 			return Steward{c, c.key}
 		}
 		ada, ben := signIn(0), signIn(1)
-		file := File{Text: "name,limit\n"}
+		file := MemberFile{Text: "name,limit\n"}
 		for i := range protocol.MaxOpenings + 1 {
 			file.Text += fmt.Sprintf("Member %d,100\n", i)
 		}

@@ -37,30 +37,33 @@ type Warnings struct {
 }
 
 // CheckImport reads a file of members. It looks for no duplicates in one that Import will refuse as too long, or has taken before.
-func (s Steward) CheckImport(ctx context.Context, file File) (found Warnings, err error) {
-	text := []byte(file.Text)
-	list, err := steward.ParseMembers(text)
+func (s Steward) CheckImport(ctx context.Context, file MemberFile) (found Warnings, err error) {
+	list, err := steward.ParseMembers([]byte(file.Text))
+	if err != nil {
+		return found, err
+	}
+	ref, source, err := file.identify()
 	if err != nil {
 		return found, err
 	}
 	found.Unused = list.Unused
 	d, err := s.drafts.Read()
-	source := protocol.HashOf(text)
-	if err != nil || len(list.Members) > maxImport || slices.ContainsFunc(d.Papers, func(p *paper) bool { return p.Source == source }) {
+	if err != nil || len(list.Members) > maxImport {
 		return found, err
 	}
 	in, err := s.inbox(ctx)
 	if err == nil {
 		list, err = list.Under(s.client.Roster().Committee().Rules)
 	}
-	if err == nil && in.Clerk.Is(protocol.PublicKeyOf(s.key)) && protocol.BooksOf(list.Members) != (protocol.Books{}) {
+	if err == nil && in.Clerk.Is(protocol.PublicKeyOf(s.key)) && protocol.BooksOf(list.Members, "") != (protocol.Books{}) {
 		err = in.Clerk.Allow(list.Members)
 	}
 	if err != nil {
 		return found, err
 	}
 	found.Unused = list.Unused
-	if begun, err := list.Begun(ctx, s.reader()); begun || err != nil { // The order's page warns of what is left.
+	taken := slices.ContainsFunc(d.Papers, func(p *paper) bool { return p.Source == source })
+	if begun, err := (steward.Mover{Client: s.client, Key: s.key}).Check(ctx, list, ref, func() {}); begun || taken || err != nil { // The order's page warns of what is left.
 		return found, err
 	}
 	if found.Duplicates, err = in.Duplicates(ctx, s.reader(), list, func() {}); err == nil {

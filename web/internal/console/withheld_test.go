@@ -76,7 +76,7 @@ func TestAnImportThatIsCutShortGivesTheRightInvitationsAndCanBeFinished(t *testi
 	nodes := clienttest.Nodes{Committee: committee}
 	ada := Steward{Open(committee.Founding, nodes, new(device.Memory), committee.Now), committee.Stewards[0]}
 	ben := Steward{Open(committee.Founding, nodes, new(device.Memory), committee.Now), committee.Stewards[1]}
-	file := File{Text: "name,limit\n"}
+	file := MemberFile{Text: "name,limit\n"}
 	for i := range protocol.MaxOpenings + 1 {
 		file.Text += fmt.Sprintf("Member %d,100\n", i)
 	}

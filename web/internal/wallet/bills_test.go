@@ -16,14 +16,16 @@ func TestALinkOpensAtItsAmountMonthsLaterAndWarnsIfAnotherDeviceMayHavePaid(t *t
 	id := fixture.Must(shop.SendRequest(t.Context(), *shop.ask("9"))).ID
 	link := &Request{Text: fixture.Must(shop.Bill(t.Context(), BillAt{id, "https://wallet.example/"})).Link}
 	n.Pass(90 * day)
+	spare.sync()
+	ada.use(noSignal)
 	for _, unheard := range []bool{true, false} {
 		draft := ada.scan(link)
 		require.Equal(t, []any{protocol.Amount(9_00), unheard}, []any{draft.Amount, draft.Unheard})
-		ada.sync()
+		ada.use(nil)
 	}
+	ada.sync()
 	ada.pay(link, 0)
 	ada.sync()
-	spare.sync()
 	require.Equal(t, protocol.Amount(9_00), spare.scan(link).Earlier)
 	require.Len(t, fixture.Must(shop.UnpaidBills(t.Context(), After{})).Bills, 1)
 	shop.sync()

@@ -33,7 +33,7 @@ func (w *Wallet) AwaitReturn(ctx context.Context, _ None) (bool, error) {
 	if appointment == nil {
 		return false, nil
 	}
-	_ = client.New(w.device.Roster(), w.config.Transport, client.Options{}).Await(ctx, appointment) // it fails only with ctx
+	_ = client.New(w.device.Roster(), w.config.Transport, w.linkOptions()).Await(ctx, appointment) // it fails only with ctx
 	w.diary.mu.Lock()
 	defer w.diary.mu.Unlock()
 	if ctx.Err() != nil {

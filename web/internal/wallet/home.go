@@ -1,8 +1,6 @@
 package wallet
 
 import (
-	"errors"
-
 	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/ordered"
@@ -25,23 +23,7 @@ func (c Config) home() home { return home{c.Storage(deviceList), c} }
 
 func (h home) Store() ordered.Store { return h.config.Rows }
 
-// Mend implements device.Mendable.
-func (h home) Mend(fill func(ordered.Store) error) error {
-	rows, ok := h.config.Rows.(ordered.Replaceable)
-	if !ok {
-		return errors.ErrUnsupported
-	}
-	fresh := ordered.Memory()
-	if err := fill(fresh); err != nil {
-		return err
-	}
-	return rows.Replace(fresh)
-}
-
 func (h home) OldList(name string) ([][]byte, error) {
-	if h.config.Upgrading != nil {
-		h.config.Upgrading()
-	}
 	list := h.config.Storage(name)
 	records, _, err := list.Lock()
 	if err == nil {

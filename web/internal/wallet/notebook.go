@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -25,6 +26,8 @@ type notebook struct {
 	Counted []string                      `json:"counted,omitzero"` // unused, but a notebook that has it must still open
 	// Strangers have been paid since the last sync, on requests that told of an unknown committee. See Draft.Stranger.
 	Strangers []protocol.AccountID `json:"strangers,omitzero"`
+	// Handshake is the last client.Options.Handshake, for a wallet that is opened with no signal and so cannot time one.
+	Handshake time.Duration `json:"handshake,omitzero"`
 }
 
 // bookToShow returns the notebook without the nicknames of numbers that an accepted loss may have given to other members.

@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/app/qr"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -67,14 +68,20 @@ func (d Draft) bill() device.Bill {
 // Scanned is the text of a QR code.
 type Scanned struct{ Text string }
 
-// ReadRequest drafts the payment that a request, or a bare account number, asks for.
-func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
+// ReadRequest drafts the payment that a request, or a bare account number, asks for. With signal, it asks whether a link has been paid.
+func (w *Wallet) ReadRequest(ctx context.Context, s Scanned) (Draft, error) {
 	if account, err := protocol.ParseAccount(s.Text); err == nil {
 		return w.checked(Draft{Account: account})
 	}
 	r, err := w.own.Read(s.Text)
 	if err != nil {
 		return Draft{}, err
+	}
+	if r.Afar {
+		_ = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error {
+			w.own.Ask(ctx, c, &r)
+			return nil
+		})
 	}
 	s.Text, _ = member.RequestIn(s.Text) // Read has checked it
 	w.own.KeepPayee(s.Text, r.To)
@@ -181,6 +188,7 @@ type Paid struct {
 	ID        string          `json:"id"`
 	Seq       uint64          `json:"seq"`
 	Receipt   string          `json:"receipt"`
+	Short     bool            `json:"short,omitzero"` // only that much fits in QR codes; Receipt has it whole
 	Owed      protocol.Amount `json:"owed"`
 	Remaining protocol.Amount `json:"remaining"`
 }
@@ -195,12 +203,13 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (Paid, error) {
 	}
 	var paid member.Paid
 	draft, name := member.Draft{Bill: d.bill(), Note: d.Note}, device.Name{Text: cmp.Or(d.Attempt, rand.Text()), Brief: true}
+	draft.Room = qr.Room
 	draft.Wanted = ctx // the job's own context may have timed out, and then hides that it was called off
 	err := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
 		paid, err = w.own.Pay(ctx, c, name, draft)
 		return err
 	})
-	return Paid{paid.ID, paid.Seq, paid.Receipt, paid.Owed, paid.Remaining}, err
+	return Paid{paid.ID, paid.Seq, paid.Receipt, paid.Short, paid.Owed, paid.Remaining}, err
 }
 
 // CallOff stops a payment that is still waiting, for credit or for another tab, so that it is not made later.

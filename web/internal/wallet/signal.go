@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -23,13 +24,11 @@ func (w *Wallet) online(ctx context.Context, limit time.Duration, job func(conte
 	ctx, giveUp := within(ctx, limit)
 	defer giveUp()
 	roster := w.device.Roster()
-	options := client.Options{Waiting: func(trouble client.Trouble) {
+	options := w.linkOptions()
+	options.Waiting = func(trouble client.Trouble) {
 		if w.trouble.Store(trouble); trouble == client.Unreachable {
 			giveUp()
 		}
-	}}
-	if timed, ok := w.config.Transport.(interface{ Handshake() time.Duration }); ok {
-		options.Handshake = timed.Handshake()
 	}
 	// Only the first job uses the connection that the page began. Later ones pick at random, so that no wallet depends on one node.
 	nodes := roster.Committee().Nodes
@@ -38,6 +37,35 @@ func (w *Wallet) online(ctx context.Context, limit time.Duration, job func(conte
 	}
 	w.trouble.Store(client.Trouble(""))
 	return job(ctx, client.New(roster, w.config.Transport, options))
+}
+
+// linkOptions are what the wallet knows of its link, for each new client.
+func (w *Wallet) linkOptions() client.Options {
+	book, _ := w.notebook.Read() // without it, the wallet only calls more nodes
+	return client.Options{Handshake: cmp.Or(w.timedHandshake(), book.Handshake), Greeting: w.config.Greeting, Experience: &w.experience}
+}
+
+// Hurry tells the latest sync that something is waiting behind it.
+func (w *Wallet) Hurry(context.Context, None) (None, error) {
+	if c := w.syncing.Load(); c != nil {
+		c.Hurry()
+	}
+	return None{}, nil
+}
+
+// timedHandshake is 0 if the wallet has timed none since it was opened.
+func (w *Wallet) timedHandshake() time.Duration {
+	if timed, ok := w.config.Transport.(interface{ Handshake() time.Duration }); ok {
+		return timed.Handshake()
+	}
+	return 0
+}
+
+// noteHandshake saves that time, if it is far from the one that is noted.
+func (w *Wallet) noteHandshake(noted time.Duration) {
+	if timed := w.timedHandshake(); timed != 0 && (timed-noted).Abs() > noted/3 {
+		_ = w.notebook.Set(func(b *notebook) { b.Handshake = timed }) // no sync fails for want of it
+	}
 }
 
 // Handovers are the text of the site's file.

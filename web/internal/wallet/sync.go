@@ -45,7 +45,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 		return result, err
 	}
 	err = w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
-		if book.Joining != nil {
+		if w.syncing.Store(c); book.Joining != nil {
 			if err := w.finishJoining(ctx, c, *book.Joining); err != nil {
 				return err
 			}
@@ -55,6 +55,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 		}
 		r, err := w.refresh(ctx, c, wish)
 		w.diary.replace(r.Appointment, nil)
+		w.noteHandshake(book.Handshake)
 		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComesBack: r.Appointment != nil, Quiet: r.Quiet && !r.Crowded, Near: c.Served().Web}
 		return err
 	})

@@ -35,6 +35,8 @@ type Config struct {
 	Roster    *protocol.Roster
 	Handovers []byte // as in device.Config
 	Transport client.Transport
+	// Greeting may be nil. See client.Options.
+	Greeting func(protocol.Node) []byte
 	// Near is the web address of a node to which the browser is already connecting, or empty.
 	Near string
 	// Storage returns a handle on the durable list with this name.
@@ -42,9 +44,8 @@ type Config struct {
 	// Rows holds the device's table of sales.
 	Rows ordered.Store
 	// KeepOnly, if set, deletes every list of the wallet's but some.
-	KeepOnly func(lists ...string) error
-	// Upgrading, if set, is called again and again while the lists of release 1.0.0 are moved into the table.
-	Upgrading func()
+	KeepOnly  func(lists ...string) error
+	Upgrading func(done float64) // as in device.Config
 	// Erase deletes all of the lists, and the rows.
 	Erase func() error
 	Now   func() time.Time
@@ -56,15 +57,17 @@ type Config struct {
 //
 // Its methods all take a context and one argument, because the page calls them by name.
 type Wallet struct {
-	config    Config
-	device    *device.Device
-	notebook  *storage.Value[notebook]
-	own       member.Account
-	recovery  *storage.Value[string]             // see RecoveryList
-	trouble   atomic.Value                       // a client.Trouble
-	paying    atomic.Pointer[context.CancelFunc] // of the latest payment
-	connected atomic.Bool
-	diary     diary
+	config     Config
+	device     *device.Device
+	notebook   *storage.Value[notebook]
+	own        member.Account
+	recovery   *storage.Value[string] // see RecoveryList
+	experience client.Experience
+	syncing    atomic.Pointer[client.Client]
+	trouble    atomic.Value                       // a client.Trouble
+	paying     atomic.Pointer[context.CancelFunc] // of the latest payment
+	connected  atomic.Bool
+	diary      diary
 }
 
 // None is the argument of a method that needs none.
@@ -76,7 +79,7 @@ func Open(config Config) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := device.Config{Roster: config.Roster, Handovers: config.Handovers, Now: config.Now, Awake: config.Awake, Recent: keptSpends}
+	settings := device.Config{Roster: config.Roster, Handovers: config.Handovers, Now: config.Now, Awake: config.Awake, Recent: keptSpends, Upgrading: config.Upgrading}
 	d, err := device.Create(config.home(), settings, device.Identity{Key: key})
 	if protocol.CodeOf(err) == device.DeviceExists {
 		d, err = device.Open(config.home(), settings)

@@ -43,10 +43,10 @@ export function onSlowStorage(listener) {
 
 /**
  * Tells the listener, again and again, while the program moves an older release's records to their new format.
- * @param {() => void} listener
+ * @param {(done: number) => void} listener is given how far that has got, from 0 to 1
  */
 export function onUpgrade(listener) {
-  worker.addEventListener("message", ({ data }) => data.upgrading && listener());
+  worker.addEventListener("message", ({ data }) => "upgrading" in data && listener(data.upgrading));
 }
 
 /** Calls one of the program's methods. `beside` is handed over beside the JSON: a picture's bytes, or the rest of a long text. */

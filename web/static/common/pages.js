@@ -67,6 +67,12 @@ export class Pages {
     return this.#decrypt(pieces.length > 1 ? joined(pieces) : pieces[0], number);
   }
 
+  /** @returns {Promise<number[]>} of all the pages */
+  async numbers() {
+    const keys = await this.#database.read((transaction) => result(transaction.objectStore("pages").getAllKeys()));
+    return keys.filter((key) => typeof key === "number");
+  }
+
   /** @param {Map<number, Uint8Array<ArrayBuffer> | null>} pages always page 0 among them; null deletes one */
   async write(pages) {
     const stored = new Map(await Promise.all([...pages].map(async ([number, page]) => /** @type {const} */ ([number, page ? await this.#encrypt(page, number) : []]))));

@@ -56,6 +56,7 @@ export function fileButton(label, picture, take, style = "") {
       await take(await call("text", {}, new Uint8Array(await file.arrayBuffer())));
     } catch (error) {
       fill(problem, notice("bad", explain(error.code ?? error.name, error.message)));
+      problem.scrollIntoView({ block: "nearest" });
     }
     target.value = ""; // so that the same file can be chosen again, once it is mended
   }

@@ -74,7 +74,7 @@ const words = {
     barred: (count) => `${plural(count, "device")} barred for cheating`,
     noReserve: "How much may the cooperative lend? At zero, money on a device that is lost for good never comes back",
     /** @param {string} amount */
-    movingIn: (amount) => `An import is not finished, and ${amount} waits to be paid to its members. Give its file again`,
+    movingIn: "An import of balances is not finished. Finish it, or undo it",
     reserveLow: "Holds are larger than what the cooperative can still lend",
   },
 
@@ -100,6 +100,12 @@ const words = {
     about: "Choose a CSV file whose first line names the columns “name” and “limit”. To move in from older books, add “balance” and “member_no”. The balances must add up to zero. Every line is checked before any account is opened.",
     example: "name,limit,balance,member_no\nAda Thorne,500.00,-75.00,17\nThe Mill,2000.00,75.00,18",
     choose: "Choose a CSV file",
+    ref: "Reference, for further books",
+    refHint: "Leave this empty, unless an import was undone, or other members have brought their balances before these.",
+    /** @type {(rows: string, debts: string) => string} */
+    unfinished: (rows, debts) => `An import of balances still lacks ${plural(rows, "row")}. It has entered debts of ${debts}, and has paid no balance above zero. To finish it, choose the same file again.`,
+    undoing: "If it cannot be finished, undo it. That gives back its debts and closes the accounts that it has opened. Then import the right file under a new reference.",
+    undo: "Undo the import",
     large: "For more than 2,000 members at a time, use “tallyline account import”.",
     duplicates: (count) => `${plural(count, "line")} may give a member a second account. Remove any duplicates from the file, and choose it again.`,
     line: "Line",
@@ -191,7 +197,7 @@ const words = {
     with: "With",
     kinds: {
       spend: "Payment", advance: "Advance", repayment: "Advance paid back", bounce: "Returned", dues: "Monthly dues", sales_dues: "Dues on sales",
-      pay_out: "Paid by the stewards", write_off: "Written off", made_good: "Made good", recouped: "Paid after all, so returned", opening_balance: "Opening balance",
+      pay_out: "Paid by the stewards", write_off: "Written off", made_good: "Made good", recouped: "Paid after all, so returned", opening_balance: "Opening balance", opening_undone: "Opening balance undone",
     },
     change: "Make a change",
   },

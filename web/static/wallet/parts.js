@@ -127,13 +127,15 @@ export function code(text, label, signal, still) {
 
 /**
  * A button that copies a text, and then says so.
- * @param {string | Promise<string>} text
+ * @param {string | Promise<string> | (() => Promise<string>)} text or how to make it, if that is slow
  * @param {string} label
  * @param {string} style
  */
 export function copyButton(text, label, style) {
   const copy = async () => {
-    await navigator.clipboard.writeText(await text);
+    // Safari lets a page copy only during the press, so a text that is yet to be made is promised.
+    if (typeof text === "function") await navigator.clipboard.write([new ClipboardItem({ "text/plain": text().then((made) => new Blob([made], { type: "text/plain" })) })]);
+    else await navigator.clipboard.writeText(await text);
     fill(button, icon("check"), t.code.copied);
     announce(t.code.copied);
   };
@@ -141,9 +143,9 @@ export function copyButton(text, label, style) {
   return button;
 }
 
-/** A code, and a button that copies its text for when the other camera fails. */
-export const codeCard = (text, label, signal, still) =>
-  h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), copyButton(text, t.code.copy, ".plain"));
+/** A code, and a button that copies its text for when the other camera fails. If that is a shortened receipt, `whole` makes the text to copy. */
+export const codeCard = (text, label, signal, still = false, /** @type {() => Promise<string>} */ whole = undefined) =>
+  h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), whole && widgets.notice("warn", t.code.short), copyButton(whole ?? text, t.code.copy, ".plain"));
 
 const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barred: "away", closed: "closed", newer_version: "other" };
 
@@ -151,6 +153,7 @@ const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barr
 export function badNews() {
   const words = ({ kind, why, amount, other }) => {
     if (kind === "gave_back") return widgets.notice("info", t.news.gaveBack(t.news.why[reasonsToGiveBack[why] ?? "sharing"]));
+    if (kind === "undone") return widgets.notice("bad", t.news.undone(t.news.undid[why]));
     if (kind === "unreadable") return widgets.notice("bad", t.news.unreadable);
     if (kind === "refused" && !other) return widgets.notice("bad", t.news.unproven(money(amount)), " ", explain(why));
     return widgets.notice("bad", t.news[kind](money(amount), nameOf(other, attestedName(other))), " ", explain(why));

@@ -20,6 +20,12 @@ let attempts = 0;
 let failures = 0;
 let queue = Promise.resolve();
 let queued = false;
+let inFlight = false;
+
+/** A sync that nodes have turned away may rest for over a minute, and nothing should wait behind that. */
+function hurry() {
+  if (inFlight) call("hurry").catch(() => {}); // that sync then fails too, and says why
+}
 
 /** Syncs after any sync in flight. Rejects if this one fails. */
 export function sync(args = {}) {
@@ -32,15 +38,16 @@ export function sync(args = {}) {
  * @param {() => Promise<T>} job
  */
 export function betweenSyncs(job) {
+  hurry();
   const done = queue.then(job);
   queue = done.then(() => {}, () => {}); // a sync's failure is in state.syncError
   return done;
 }
 
 /** Syncs, but waits only briefly for the committee to answer. */
-export function syncBriefly(args = {}) {
+export function syncBriefly() {
   const unlessUnavailable = (error) => (error.code === "unavailable" ? undefined : Promise.reject(error));
-  return Promise.race([sync(args).catch(unlessUnavailable), after(brieflyMs)]);
+  return Promise.race([sync().catch(unlessUnavailable), after(brieflyMs)]);
 }
 
 /** Syncs in the background, unless a sync is already waiting its turn. */
@@ -69,6 +76,7 @@ async function attempt(args) {
   if (["new", "locked", "retired"].includes(state.phase)) return;
   clearTimeout(timer);
   attempts++;
+  inFlight = true;
   let outcome;
   const watch = { on: true };
   const began = performance.now();
@@ -90,6 +98,7 @@ async function attempt(args) {
     update({ link, syncError: error.code });
     throw error;
   } finally {
+    inFlight = false;
     planNext(!document.hidden && outcome?.comesBack);
   }
 }

@@ -7,7 +7,11 @@ import { t } from "./language.js";
 import { onChange } from "./state.js";
 
 export function explainUpgrade() {
-  const advice = h("div.held-up", { role: "status" }, notice("info", t.problems.upgrading));
-  onUpgrade(() => advice.isConnected || document.body.append(advice));
+  const bar = h("progress", { "aria-labelledby": "upgrading" });
+  const advice = h("div.held-up", { role: "status" }, notice("info", h("span", { id: "upgrading" }, t.problems.upgrading), bar));
+  onUpgrade((done) => {
+    bar.setAttribute("value", String(done));
+    if (!advice.isConnected) document.body.append(advice);
+  });
   onChange(() => advice.remove());
 }

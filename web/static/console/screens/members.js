@@ -62,12 +62,24 @@ function namesakes(duplicates) {
   ]);
 }
 
+/** Offers the two ways on from an import of balances that was cut off. */
+async function unfinishedMove() {
+  const totals = !session.clerk && await call("overview");
+  return totals.rows_awaited > 0 && h("div.card.stack.narrow", {},
+    notice("warn", t.import.unfinished(count(totals.rows_awaited), money(totals.moving_in ?? 0))),
+    h("p", {}, t.import.undoing),
+    h("div.buttons", {}, action(t.import.undo, () => draft({ kind: "undo_move" }))),
+  );
+}
+
 export function importMembers() {
   const warning = h("div.stack", { "aria-live": "polite" });
+  const reference = field("ref", t.import.ref, { hint: t.import.refHint });
   async function take(text) {
     fill(warning);
-    const review = async () => go(`order/${(await call("import", { text })).id}`);
-    const { duplicates, unused } = await call("checkImport", { text });
+    const file = { text, ref: reference.querySelector("input")?.value };
+    const review = async () => go(`order/${(await call("import", file)).id}`);
+    const { duplicates, unused } = await call("checkImport", file);
     if (!duplicates && !unused) return review();
     fill(warning,
       unused && notice("warn", t.import.unused(unused)),
@@ -77,14 +89,16 @@ export function importMembers() {
       ],
       h("div.buttons", {}, action(duplicates ? t.import.anyway : t.import.without, review)),
     );
+    warning.scrollIntoView({ block: "nearest" });
   }
   const chooser = h("div.card.stack.narrow", {},
     h("p", {}, t.import.about),
     h("pre.notice.info.code", {}, t.import.example),
+    !session.clerk && reference,
     fileButton(t.import.choose, "list", take, ".primary"),
     h("p.small.soft", {}, t.import.large),
   );
-  return { title: t.members.import, tab: "members", body: [chooser, warning] };
+  return { title: t.members.import, tab: "members", body: unfinishedMove().then((move) => [move, chooser, warning]) };
 }
 
 export function limits() {

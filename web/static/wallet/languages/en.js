@@ -28,7 +28,7 @@ export default {
   status: { saved: "On its way", pending: "Not checked", confirmed: "Confirmed", refused: "Not paid" },
   kinds: {
     advance: "Advance from the cooperative", repayment: "Advance paid back", dues: "Monthly dues", sales_dues: "Dues on your sales", write_off: "Debt written off",
-    made_good: "Unpaid payment made good", recouped: "Paid after all, so returned", opening_balance: "Opening balance", other: "Entered by the cooperative",
+    made_good: "Unpaid payment made good", recouped: "Paid after all, so returned", opening_balance: "Opening balance", opening_undone: "Opening balance undone", other: "Entered by the cooperative",
   },
 
   welcome: {
@@ -120,6 +120,8 @@ export default {
     refused: (amount, name) => `The payment of ${amount} from ${name} will not arrive.`,
     unproven: (amount) => `The payment of ${amount} will not arrive. Its receipt does not prove who made it.`,
     unreadable: "This device cannot read some of its records. Your balance is not affected, but a note may be missing, or a receipt that is not confirmed yet. For a while, it cannot tell whether some receipts are new.",
+    undone: (what) => `The cooperative has lost some records, so ${what}.`,
+    undid: { report_lost: "a device that was removed from your account can use it again. Report it lost again", replace_recovery: "an earlier recovery sheet may work again. Unless you have replaced it since, do that again", pause: "your account is no longer paused. Pause it again if it should be" },
     seen: "Got it",
     update: "A new version is ready.",
     outdated: "The cooperative uses a newer version of this wallet. You can go on paying from this device. Open the wallet with signal to update it.",
@@ -212,7 +214,7 @@ export default {
     see: "See the order",
     notPaid: (amount, name, date) => `Your standing order of ${amount} to ${name}, due on ${date}, is not paid yet.`,
     needsSignal: "It is paid once this device is up to date.",
-    why: { over_grant: "This device could not get enough spending money. It keeps trying, so do not pay it by hand too.", needs_review: "Some records have been lost since you set it up. Check the order and its account number." },
+    why: { over_grant: "This device could not get enough spending money. It keeps trying, so do not pay it by hand too.", bounced: "No member had that account number, so the money came back. Check the number.", needs_review: "Some records have been lost since you set it up. Check the order and its account number." },
     endsHere: "Its standing orders stop too. Set them up again on another device.",
   },
 

@@ -28,7 +28,7 @@ export default {
   status: { saved: "En camino", pending: "Sin comprobar", confirmed: "Confirmado", refused: "No pagado" },
   kinds: {
     advance: "Anticipo de la cooperativa", repayment: "Anticipo devuelto", dues: "Cuota mensual", sales_dues: "Cuota sobre tus ventas", write_off: "Deuda condonada",
-    made_good: "Compensación de un pago no cobrado", recouped: "Cobrado al final, y devuelto", opening_balance: "Saldo inicial", other: "Anotado por la cooperativa",
+    made_good: "Compensación de un pago no cobrado", recouped: "Cobrado al final, y devuelto", opening_balance: "Saldo inicial", opening_undone: "Saldo inicial anulado", other: "Anotado por la cooperativa",
   },
 
   welcome: {
@@ -120,6 +120,8 @@ export default {
     refused: (amount, name) => `El pago de ${amount} de ${name} no va a llegar.`,
     unproven: (amount) => `El pago de ${amount} no va a llegar. Su recibo no demuestra quién lo hizo.`,
     unreadable: "Este dispositivo no puede leer algunos de sus registros. Tu saldo no se ve afectado, pero puede faltar un concepto, o un recibo aún sin confirmar. Durante un tiempo, no podrá saber si algunos recibos son nuevos.",
+    undone: (what) => `La cooperativa ha perdido algunos registros, así que ${what}.`,
+    undid: { report_lost: "un dispositivo que se quitó de tu cuenta puede usarla de nuevo. Vuelve a darlo por perdido", replace_recovery: "una hoja de recuperación anterior puede volver a servir. Si no la has cambiado desde entonces, hazlo otra vez", pause: "tu cuenta ya no está en pausa. Vuelve a pausarla si hace falta" },
     seen: "Entendido",
     update: "Hay una versión nueva.",
     outdated: "La cooperativa usa una versión más nueva de esta cartera. Puedes seguir pagando desde este dispositivo. Ábrela con señal para actualizarla.",
@@ -212,7 +214,7 @@ export default {
     see: "Ver el pago periódico",
     notPaid: (amount, name, date) => `Tu pago periódico de ${amount} a ${name}, del ${date}, aún no se ha hecho.`,
     needsSignal: "Se hará cuando este dispositivo se actualice.",
-    why: { over_grant: "Este dispositivo no ha conseguido dinero para gastar suficiente. Sigue intentándolo, así que no lo pagues también a mano.", needs_review: "Se han perdido registros desde que lo creaste. Revisa el pago y su número de cuenta." },
+    why: { over_grant: "Este dispositivo no ha conseguido dinero para gastar suficiente. Sigue intentándolo, así que no lo pagues también a mano.", bounced: "Nadie tenía ese número de cuenta, así que el dinero ha vuelto. Revisa el número.", needs_review: "Se han perdido registros desde que lo creaste. Revisa el pago y su número de cuenta." },
     endsHere: "Sus pagos periódicos también terminan. Créalos de nuevo en otro dispositivo.",
   },
 

@@ -11,7 +11,7 @@ import { go } from "../shell.js";
 import { change, follow, state } from "../state.js";
 import { sync } from "../sync.js";
 
-/** @typedef {{id: string, state: string, asked: number, paid: number, refunded: number, due: number, made: number, note?: string, link?: string, payments: any[]}} Bill */
+/** @typedef {{id: string, state: string, asked: number, paid: number, refunded: number, due: number, excess?: number, made: number, note?: string, link?: string, payments: any[]}} Bill */
 
 /** @type {Record<string, [string, string]>} */
 const looks = {
@@ -68,9 +68,8 @@ export function sent(id, signal) {
 
 /** @type {(bill: Bill, signal: AbortSignal) => unknown[]} */
 function details(bill, signal) {
-  const { id, asked, paid, refunded, due } = bill;
+  const { id, asked, refunded, due, excess = 0 } = bill;
   const waits = ["open", "partial", "refused"].includes(bill.state);
-  const excess = asked > 0 ? paid - refunded - asked : 0;
   const paymentRow = (p) => row({ address: `payment/${p.id}`, badge: icon("in"), title: p.from ? nameOf(p.from, attestedName(p.from)) : p.id, end: [h("span.figure", {}, money(p.amount, "+")), statusChip(p.state === "accepted" ? "saved" : p.state)] });
   return [
     h("div.verdict", { role: "status" }, h("p.figure", {}, price(asked)), bill.note && h("h2", {}, h("bdi", {}, bill.note)), stateChip(bill)),

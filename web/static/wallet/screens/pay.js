@@ -11,14 +11,14 @@ import { explain, mayBeSaved } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { present } from "../shell.js";
 import { change, changeAtOnce, state } from "../state.js";
-import { syncBriefly, syncSoon } from "../sync.js";
+import { syncSoon } from "../sync.js";
 import { noTopUps } from "./funds.js";
 import { expectedName, withNameCheck } from "./namecheck.js";
 import { aboutPayment, showPaid, unsure } from "./payment.js";
 
 export function pay(_, signal) {
   syncSoon(); // another of the account's devices may have paid a part
-  const use = async (text) => offer({ ...(await call("readRequest", { text })), text });
+  const use = (text) => call("readRequest", { text }).then((draft) => signal.aborted || offer({ ...draft, text }));
   const byNumber = row({ address: "payTo", badge: icon("plus"), title: t.pay.byNumber });
   return {
     title: t.pay.title,
@@ -34,9 +34,8 @@ export function pay(_, signal) {
 export function openBill(_, signal) {
   const text = location.href;
   const place = h("div", { role: "status" }, notice("info", t.gap.asking));
-  syncBriefly({ read: true })
-    .catch(() => {}) // the draft then says that it has not heard
-    .then(() => call("readRequest", { text }))
+  syncSoon();
+  call("readRequest", { text })
     .then((draft) => signal.aborted || offer({ ...draft, text }))
     .catch((error) => fill(place, notice("bad", { bad_invoice: t.bills.cutShort, own_account: t.bills.own }[error.code] ?? explain(error.code))));
   return { title: t.bills.one, back: "home", body: place };
@@ -139,7 +138,7 @@ function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(
     // Only a draft with the request's own amount still has its text. The request may have aged, or been paid in part, since it was read.
     const again = draft.text && (await call("readRequest", { text: draft.text }));
     if (!progress.isConnected) return;
-    if (again && !again.amount) return offer(again);
+    if (again && (!again.amount || (again.unheard && !draft.unheard))) return offer({ ...again, text: draft.text });
     const waiting = draft.amount <= state.remaining ? t.gap.asking : t.gap.fetching(money(state.remaining));
     const slow = setTimeout(() => fill(progress, notice("info", waiting)), 500);
     try {

@@ -56,6 +56,8 @@ function details(first, signal) {
   const p = (latest = latest?.id === id ? latest : first);
   const hasReceipt = p.receipt || (id === justPaid?.id && p.status !== "refused");
   const receipt = hasReceipt && (id === justPaid?.id ? justPaid.receipt : call("receipt", { seq: p.receipt }));
+  // Once the payment is confirmed, the short receipt is all that there is.
+  const whole = id === justPaid?.id && justPaid.short ? () => call("receipt", { seq: justPaid.seq }).catch(() => receipt) : undefined;
   const refund = h("div.stack", { hidden: true });
   function show(now) {
     latest = now;
@@ -74,7 +76,7 @@ function details(first, signal) {
         h(p.status === "refused" ? "p.figure.struck" : "p.figure", {}, signedAmount(p)),
         h("div.spread", {}, h("h2", {}, paymentTitle(p)), statusChip(p.status)),
       ),
-      receipt && [h("p.soft.centred", {}, t.payment.showReceipt), codeCard(receipt, t.payment.receiptLabel, signal)],
+      receipt && [h("p.soft.centred", {}, t.payment.showReceipt), codeCard(receipt, t.payment.receiptLabel, signal, false, whole)],
       receipt && h("div.pair", {}, link("home", ".primary", t.done), link("pay", "", t.payment.another)),
       statusNotice(p),
       p.owed > 0 && notice("warn", p.receipt && p.status === "saved" ? t.pay.rest(money(p.owed)) : t.payment.owed(money(p.owed))),

@@ -1,0 +1,139 @@
+package steward
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"strings"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// BooksRef tidies what a steward has typed as the reference of some old books, so that a slip of case makes no new one.
+func BooksRef(typed string) (string, error) {
+	ref := strings.ToLower(strings.Join(strings.Fields(typed), " "))
+	if protocol.CheckShortName(ref) != nil {
+		return "", protocol.Errorf(protocol.Malformed, "the reference must be plain text of up to %d bytes", protocol.MaxNameBytes)
+	}
+	return ref, nil
+}
+
+// A Mover follows a move of balances on the ledger, with the key of a steward or the clerk.
+type Mover struct {
+	Client *client.Client
+	Key    ed25519.PrivateKey
+}
+
+// usedFor returns the terms of what has been done under a name, or zero.
+func (m Mover) usedFor(ctx context.Context, name protocol.ShortHash) (protocol.ShortHash, error) {
+	view, err := m.Client.Reader(m.Key).Read(ctx, protocol.Query{Kind: protocol.QueryReference, Cursor: name[:]})
+	if err != nil || view.Reference == nil {
+		return protocol.ShortHash{}, err
+	}
+	return view.Reference.Terms, nil
+}
+
+func (m Mover) isUsed(ctx context.Context, name protocol.ShortHash) (bool, error) {
+	terms, err := m.usedFor(ctx, name)
+	return terms != protocol.ShortHash{}, err
+}
+
+// Check reports whether the ledger has some of this very list, from whichever import. If the ledger would refuse the
+// list, it says why and what to do, before anybody has signed. It calls progressed for each page of accounts that it reads.
+func (m Mover) Check(ctx context.Context, list MemberList, ref string, progressed func()) (begun bool, err error) {
+	books := protocol.BooksOf(list.Members, ref)
+	if books == (protocol.Books{}) {
+		if protocol.HasMemberNos(list.Members) {
+			err = m.refuseUnfinished(ctx)
+		}
+		return false, err
+	}
+	var terms [3]protocol.ShortHash
+	for i, name := range []protocol.ShortHash{books.EndName(), books.RefName(), books.UndoneName()} {
+		if terms[i], err = m.usedFor(ctx, name); err != nil {
+			return false, err
+		}
+	}
+	under := ""
+	if ref != "" {
+		under = fmt.Sprintf(" under the reference %q", ref)
+	}
+	ended, taken, undone, none := terms[0], terms[1], terms[2], protocol.ShortHash{}
+	switch {
+	case taken == books.ID && undone == none:
+		return true, nil
+	case ended != none:
+		return false, protocol.Errorf(protocol.AlreadyImported, "this very list has brought its balances already")
+	}
+	switch err := m.refuseUnfinished(ctx); {
+	case err != nil || taken == none:
+		return false, err
+	case undone != none:
+		return false, protocol.Errorf(protocol.AlreadyImported, "the import of balances%s was undone; unless they have moved in since, begin again with a new reference (--ref NAME)", under)
+	case list.HasNumbers(): // If they show that it is the same, a reference would be no help.
+		found, err := Inbox{}.Duplicates(ctx, m.Client.Reader(m.Key), list, progressed)
+		if err = cmp.Or(err, RefuseCertain(found)); err != nil {
+			return false, err
+		}
+	}
+	return false, protocol.Errorf(protocol.AlreadyImported, "another list has brought balances%s, and this one may bring the same again; "+
+		"only if it is from other books, none of whose members has moved in, give it a reference of its own (--ref NAME)", under)
+}
+
+func (m Mover) refuseUnfinished(ctx context.Context) error {
+	awaited, err := m.Settle(ctx)
+	if protocol.CodeOf(err) == protocol.NotAllowed { // the clerk hears it from the ledger
+		return nil
+	} else if awaited > 0 {
+		return protocol.Errorf(protocol.AlreadyImported, "an import of balances is not finished; finish it with the file and the reference that it began with, "+
+			"or undo it in the console or with `tallyline account undo-import`")
+	}
+	return err
+}
+
+// IsUndone reports whether the stewards have undone the move of these very books.
+func (m Mover) IsUndone(ctx context.Context, books protocol.Books) (bool, error) {
+	if books == (protocol.Books{}) {
+		return false, nil
+	}
+	terms, err := m.usedFor(ctx, books.UndoneName())
+	return terms == books.ID, err
+}
+
+// Settle returns once the ledger has paid every credit of a move that is all in, or closed every account of one that
+// is undone. Of a move that is neither, it returns how many rows are awaited.
+func (m Mover) Settle(ctx context.Context) (awaited uint64, _ error) {
+	for {
+		totals, err := m.Client.Reader(m.Key).Overview(ctx)
+		if err != nil {
+			return 0, err
+		} else if totals.RowsToSettle == 0 {
+			return totals.RowsAwaited, nil
+		}
+		for range (totals.RowsToSettle-1)/protocol.MoveStep + 1 {
+			if err := m.causeBlock(ctx); err != nil {
+				return 0, err
+			}
+		}
+	}
+}
+
+// AwaitCredits returns once the ledger has paid the balances above zero, of books that are all in.
+func (m Mover) AwaitCredits(ctx context.Context, books protocol.Books) error {
+	for books != (protocol.Books{}) {
+		if paid, err := m.isUsed(ctx, books.EndName()); paid || err != nil {
+			return err
+		} else if err := m.causeBlock(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// causeBlock sends an order that does nothing. The ledger settles some accounts in each block, and an idle committee makes few.
+func (m Mover) causeBlock(ctx context.Context) error {
+	_, err := wasDone(ctx, m.Client, m.Key, protocol.Action{Kind: protocol.Withdraw, Key: protocol.PublicKeyOf(m.Key), Orders: []protocol.Hash{{}}})
+	return err
+}

@@ -1,0 +1,16 @@
+Status: open
+
+Found by: the whole federation on separate machines, at d2daf9ed.
+
+# 1500: A crowd kept its own overload going
+
+**How it showed.** The committee fell to about 1,300 syncs a second in the first wave, with consensus idle, and did not recover.
+
+**Cause.** Devices replaced at once each node that hung up. A full door closed devices between their refill and their read, and gave seats that the next caller took away.
+
+**Mended in part.** Devices back off, and the door lets a sync finish and keeps the seats that it gives. Both waves of the whole federation are now served.
+
+**Still open.** When the rush ends, some 700,000 payees return, and most have no seat. They fill the nodes' listen queues, and many are sent away, so receipts are still unsettled two minutes later: 1.9% at c305d166, and 13% at d92774d5.
+The nodes had 20,000 descriptors each. [Storms of connections](../storms.md#those-changes-helped-the-waves-and-made-the-end-worse) has the runs, and what to build next.
+
+**Test.** `client/crowd_test.go`, `TestAFullDoorLetsADeviceFinishItsSyncButNotStayOn` and `TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort` cover what is mended. The rest needs many machines.
