@@ -45,18 +45,20 @@ type frozenLedger struct {
 	texts map[string]string
 }
 
-func replayFrozen(t testing.TB) frozenLedger {
+func replayFrozen(t testing.TB) frozenLedger { return replayLedger(t, "ledger", 1) }
+
+func replayLedger(t testing.TB, name string, rules int) frozenLedger {
 	var frozen struct {
-		Now    protocol.Time
-		Texts  map[string]string
-		Blocks []struct {
+		Now, Founded protocol.Time
+		Texts        map[string]string
+		Blocks       []struct {
 			Time     protocol.Time
 			Commands [][]byte
 		}
 	}
-	readFrozen(t, "ledger", &frozen)
+	readFrozen(t, name, &frozen)
 	now := func() time.Time { return frozen.Blocks[0].Time.Std() }
-	c := ledgertest.Found(ledgertest.Options{Rules: 1, Now: func() time.Time { return now() }})
+	c := ledgertest.Found(ledgertest.Options{Rules: rules, Founded: frozen.Founded, Now: func() time.Time { return now() }})
 	for _, block := range frozen.Blocks[1:] {
 		now = block.Time.Std
 		c.Replay(block.Commands...)

@@ -1,0 +1,164 @@
+package web_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	members "ferrowmere.coop/tallyline/member"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+// businessData is where readFrozen finds the shop and the mill that release 2.0.0 kept.
+const businessData = "../version2/business/"
+
+// The accounts of that ledger.
+const (
+	frozenShop protocol.AccountID = iota + 1
+	frozenAna
+	frozenLandlord
+	frozenMill
+)
+
+// wantAllOf checks that a value's JSON has all that a release said. It may have more keys, but no longer lists.
+func wantAllOf(t *testing.T, said, value any) {
+	t.Helper()
+	var got any
+	require.NoError(t, json.Unmarshal(fixture.Must(json.Marshal(value)), &got))
+	require.Equal(t, said, withKeysOf(said, got))
+}
+
+func withKeysOf(model, value any) any {
+	switch value := value.(type) {
+	case object:
+		known, _ := model.(object)
+		for key := range value {
+			if part, ok := known[key]; ok {
+				withKeysOf(part, value[key])
+			} else {
+				delete(value, key)
+			}
+		}
+	case []any:
+		known, _ := model.([]any)
+		for i := range min(len(known), len(value)) {
+			withKeysOf(known[i], value[i])
+		}
+	}
+	return value
+}
+
+func TestFrozenShopOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
+	t.Parallel()
+	l, ctx, dir := replayLedger(t, businessData+"ledger", 2), t.Context(), t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS("../testdata/frozen/version2/business/shop")))
+	var said object
+	readFrozen(t, businessData+"shop", &said)
+	var shop members.Account
+	for range 2 {
+		home := struct{ device.Home }{folder.Open(dir)} // hides the stamp, by which the device would know that it is a copy
+		shop = members.Account{Device: fixture.Must(device.Open(home, device.Config{Roster: l.Founding, Now: l.Now}))}
+		bills := object{}
+		for id := range said["bills"].(object) {
+			bills[id] = fixture.Must(shop.Issued(id))
+		}
+		wantAllOf(t, said, object{
+			"bills": bills, "unpaid": fixture.Must(shop.Unpaid("", 99)), "standing": fixture.Must(shop.Standing()),
+			"sales": fixture.Must(shop.Sales(ctx, nil, members.Search{Limit: 99})), "notices": fixture.Must(shop.Device.Notices()),
+			"events": fixture.Must(shop.Events(sales.Place{}, 99)), "outbox": fixture.Must(shop.Outbox(sales.Place{}, 99)),
+		})
+	}
+	events := fixture.Must(shop.Events(sales.Place{}, 99))
+
+	hay := members.Draft{Bill: fixture.Must(device.ParseInvoice(l.Founding.Ledger, l.texts["Ana's bill"]))}
+	eggs := members.Draft{Bill: device.Bill{To: frozenAna, Amount: 3_30, Ref: "eggs"}}
+	for name, draft := range map[string]members.Draft{"Invoice-17": hay, "unsynced": eggs} {
+		require.NotZero(t, fixture.Must(shop.Pay(ctx, nil, device.Name{Text: name}, draft)).Repeated, name)
+	}
+	require.NotZero(t, fixture.Must(shop.Refund(ctx, nil, device.Name{Text: "refund-1"}, protocol.SpendID{Device: 2, Seq: 3}, 0)).Repeated)
+	wages := []device.Bill{{To: frozenAna, Amount: 41_00, Ref: "wages"}, {To: 999, Amount: 2_00, Ref: "wages"}}
+	require.NotZero(t, fixture.Must(shop.PayBatch(ctx, nil, "Wages-W01", wages)).Repeated)
+
+	_, err := shop.Receive(fixture.Must(device.ParseReceipt(l.texts["accepted receipt"])), sales.Counter{})
+	require.Equal(t, sales.AlreadyReceived, protocol.CodeOf(err))
+	require.Equal(t, members.Good, fixture.Must(shop.Receive(fixture.Must(device.ParseReceipt(l.texts["receipt not yet shown"])), sales.Counter{})).Outcome)
+
+	c := client.New(l.Founding, clienttest.Nodes{Committee: l.Committee}, client.Options{})
+	for _, why := range []client.Reason{client.Urgent, client.ForNews} {
+		l.Heartbeat()
+		learnt := fixture.Must(shop.Sync(ctx, c, client.PlanSync(shop.Device, why)))
+		require.Empty(t, shop.AfterSync(ctx, c, &learnt), "this week's rent was paid before the upgrade")
+	}
+	var confirmed []string
+	for _, e := range fixture.Must(shop.Events(events[len(events)-1].Place, 99)) {
+		if e.Type == "bill.confirmed" {
+			confirmed = append(confirmed, e.Data.(*sales.Issued).ID)
+		}
+	}
+	require.ElementsMatch(t, []string{"accepted", "unshown"}, confirmed)
+	require.EqualValues(t, 9_00+5_00+1_50+6_00+2_50-45_00-1_00-24_00-41_00-3_30, l.Account(frozenShop).Balance)
+}
+
+// restoreStores puts every database back as it was dumped.
+const restoreStores = `async (dump) => {
+	if (location.pathname !== "/icon.svg") return false;
+	const done = (r) => new Promise((resolve, reject) => { r.onsuccess = r.oncomplete = () => resolve(r.result); r.onerror = reject; });
+	const bytes = (text) => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
+	const databases = JSON.parse(dump, (_, v) => (v?.bytes ? bytes(v.bytes) : v?.buffer ? bytes(v.buffer).buffer : v));
+	for (const [name, { version, stores }] of Object.entries(databases)) {
+		const opening = indexedDB.open(name, version);
+		opening.onupgradeneeded = () => Object.keys(stores).forEach((store) => opening.result.createObjectStore(store));
+		const database = await done(opening), t = database.transaction(Object.keys(stores), "readwrite", { durability: "strict" });
+		for (const [store, rows] of Object.entries(stores)) for (const [key, value] of rows) t.objectStore(store).put(value, key);
+		await done(t);
+		database.close();
+	}
+	return true;
+}`
+
+func TestLong_FrozenWalletOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
+	t.Parallel()
+	var mill struct {
+		Databases json.RawMessage
+		Shown     map[string]object
+	}
+	readFrozen(t, businessData+"mill", &mill)
+	delete(mill.Shown["view"], "expires") // it moves with the clock
+	l, phone := replayLedger(t, businessData+"ledger", 2), browsertest.NewBrowser(t)
+	site := l.serve(t)
+	page := phone.Open(site.Origin + "/icon.svg")
+	page.Until("the old records", restoreStores, string(mill.Databases))
+	call := func(method string, given object) (answer object) {
+		text := page.Eval(`async (method, given) => JSON.stringify(await (await import("/common/core.js")).call(method, given).catch(({ code }) => ({ code })))`, method, given)
+		require.NoError(t, json.Unmarshal([]byte(text), &answer))
+		return answer
+	}
+	for range 2 {
+		phone.Crash()
+		page = phone.Open(site.Origin)
+		page.See("Mill", "Get paid")
+		wantAllOf(t, mill.Shown["view"], call("view", object{}))
+		wantAllOf(t, mill.Shown["bills"], call("unpaidBills", object{}))
+		wantAllOf(t, mill.Shown["found"], call("search", object{"limit": 9999}))
+	}
+	require.EqualValues(t, sales.AlreadyReceived, call("receive", object{"text": l.texts["the mill's receipt"]})["code"])
+	require.EqualValues(t, 8_00, call("readRequest", object{"text": l.texts["Ana's bill for the mill"]})["earlier"])
+
+	l.Heartbeat()
+	site.NoSignal.Store(false)
+	page.Until("everything to settle", `async () => {
+		await (await import("/wallet/sync.js")).sync({ handIn: true });
+		return (await import("/wallet/state.js")).state.unconfirmed === 0;
+	}`)
+	require.Equal(t, "-6.20 76.00", fmt.Sprint(l.Account(frozenMill).Balance, " ", l.Account(frozenLandlord).Balance))
+}
