@@ -10,8 +10,8 @@
 // The Engine itself finds a starting node's place in the chain (join.go), asks peers for the blocks that it has missed
 // (report.go), and hands decided blocks to the node (deliver.go).
 //
-// A block takes two fsyncs of the block log, one before each vote, and the next block waits for only those.
-// The archive takes two more before the outcome is signed, and Secure a fifth if no prevote has synced the decision by then.
+// Each of a block's two votes takes an fsync of the block log and one of the signer's record, and the next block waits for only those.
+// The archive takes two more before the outcome is signed, and Secure a seventh if no prevote has synced the decision by then.
 package consensus
 
 import (

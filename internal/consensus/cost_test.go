@@ -23,7 +23,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/slowdisk"
 )
 
-func TestABlockCostsTheEngineTwoFsyncs(t *testing.T) {
+func TestABlockCostsTheEngineFourFsyncs(t *testing.T) {
 	const blocks = 40
 	c := committee.New(t, 1) // which proposes every block, and never needs a second round
 	n, slow := c.Nodes[0], slowdisk.Wrap(disk.OS)
@@ -32,7 +32,7 @@ func TestABlockCostsTheEngineTwoFsyncs(t *testing.T) {
 	first := committee.Sequence(n).Height
 	slow.SetDelay(time.Nanosecond)
 	committee.SequenceMany(blocks, n)
-	require.InDelta(t, 2, float64(slow.Delayed())/float64(n.Height()-first), 0.1)
+	require.InDelta(t, 4, float64(slow.Delayed())/float64(n.Height()-first), 0.2)
 }
 
 func TestLong_OnlySlowDisksThatAQuorumNeedsLengthenTheTimeouts(t *testing.T) {

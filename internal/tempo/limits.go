@@ -11,7 +11,7 @@ import "time"
 type Measures struct {
 	Trip  time.Duration // the round trip within which it reaches a quorum
 	Flush time.Duration // an fsync of its own disk
-	Step  time.Duration // from its choice of a vote until it has a quorum's: the others' fsync, and one way
+	Step  time.Duration // from its choice of a vote until it has a quorum's: the others' fsyncs, and one way
 	// Busy is how many commands the last block would have had, if each node had sent as many as an honest one did.
 	Busy int
 }

@@ -101,15 +101,11 @@ func (l *Log) load(path string) error {
 	if err != nil {
 		return err
 	}
-	if info, err := file.file.Stat(); err == nil && info.Size() <= sealEnd {
+	if info, err := file.file.Stat(); err == nil && info.Size() <= disk.HeaderSize {
 		return errors.Join(file.file.Close(), l.series.FS.Remove(path))
 	}
 	file.needed, l.files = l.top()+1, append(l.files, file)
-	lost, err := file.hasLostVotes()
-	if lost {
-		l.vote, l.voteIn = nil, nil
-	}
-	return err
+	return nil
 }
 
 func (l *Log) recall(kind recordKind, contents []byte, at location) {
@@ -257,19 +253,15 @@ func (l *Log) AddRound(state []byte) error {
 	return err
 }
 
-// SaveVote adds the signer's record, and makes it durable with all that came before it. It reports whether
-// that is the first vote in its file: the log cannot tell by itself that a whole file has gone.
-func (l *Log) SaveVote(record []byte) (first bool, err error) {
+// SaveVote adds the signer's record, and makes it durable with all that came before it.
+func (l *Log) SaveVote(record []byte) error {
 	l.mu.Lock()
-	first = l.newest().seal == seal{}
-	if err = l.appendVote(record); err == nil {
-		err = l.newest().sealVote()
-	}
+	err := l.appendVote(record)
 	l.mu.Unlock()
 	if err != nil {
-		return false, err
+		return err
 	}
-	return first, l.Sync()
+	return l.Sync()
 }
 
 func (l *Log) appendVote(record []byte) error {
@@ -278,7 +270,7 @@ func (l *Log) appendVote(record []byte) error {
 	return err
 }
 
-// LastVote returns what SaveVote was last given, in any run. It returns nil if there was none, or if damage has taken it.
+// LastVote returns what SaveVote was last given, in any run, or nil.
 func (l *Log) LastVote() []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -23,7 +23,7 @@ func TestWhatWasVotedForOrDecidedSurvivesAPowerCut(t *testing.T) {
 		if ok, err := l.Keep([]bundle.Digest{b.Digest}); !ok {
 			t.Fatalf("the bundle was not kept: %v", err)
 		}
-		saveVote(t, l, []byte("prevote"))
+		require.NoError(t, l.SaveVote([]byte("prevote")))
 		if after := memlog.Open(t, fsys.CrashClone(vfs.CrashCloneCfg{})); !bytes.Equal(after.Bundle(b.Digest), b.Data) {
 			t.Fatalf("a bundle voted for at height %d is lost", height)
 		}
@@ -99,7 +99,7 @@ func TestRunsThatWriteNothingLeaveNoFiles(t *testing.T) {
 func TestTheLastVoteOutlivesItsFile(t *testing.T) {
 	fsys := vfs.NewCrashableMem()
 	l := memlog.Open(t, fsys)
-	saveVote(t, l, []byte("long ago"))
+	require.NoError(t, l.SaveVote([]byte("long ago")))
 	for height := int64(1); height <= 60; height++ {
 		require.NoError(t, errors.Join(l.Add(memlog.BlockOf(height)), l.Prune(height), disk.SyncFolder(fsys, "/chain")))
 		require.Equal(t, []byte("long ago"), memlog.Open(t, fsys.CrashClone(vfs.CrashCloneCfg{})).LastVote())
@@ -113,15 +113,9 @@ func TestAVoteIsNeverDurableWithoutTheBlockBefore(t *testing.T) {
 	for height := int64(1); height <= 20; height++ {
 		require.NoError(t, l.Add(memlog.BlockOf(height)))
 		if height%3 == 0 {
-			saveVote(t, l, []byte{byte(height)})
+			require.NoError(t, l.SaveVote([]byte{byte(height)}))
 			base, top := memlog.Open(t, fsys.CrashClone(vfs.CrashCloneCfg{})).Span()
 			require.Equal(t, [2]int64{1, height}, [2]int64{base, top})
 		}
 	}
-}
-
-func saveVote(t *testing.T, l *blocklog.Log, vote []byte) {
-	t.Helper()
-	_, err := l.SaveVote(vote)
-	require.NoError(t, err)
 }

@@ -27,7 +27,6 @@ const (
 	decisionRecord
 	roundRecord
 	voteRecord
-	sealRecord
 )
 
 // A logFile is one file of the block log. It is written once, from start to end, by one run of the engine.
@@ -39,7 +38,6 @@ type logFile struct {
 	blocks  int
 	needed  int64 // the highest height that anything in it may belong to
 	named   bool  // its name is durable
-	seal    seal
 }
 
 // A location is where a record lies.
@@ -55,14 +53,14 @@ func createLogFile(fsys disk.FS, path string) (*logFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := file.WriteAt(append(logFileFormat.Header(), encodeRecord(sealRecord, seal{}.encode())...), 0); err != nil {
+	if _, err := file.WriteAt(logFileFormat.Header(), 0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &logFile{path: path, file: file, size: sealEnd}, nil
+	return &logFile{path: path, file: file, size: disk.HeaderSize}, nil
 }
 
 // openLogFile shows each record to visit, up to the first that is torn or damaged. What is lost
-// that way was either never promised to anyone, or is fetched again from peers, or is a vote: see hasLostVotes.
+// that way was either never promised to anyone, or is fetched again from peers.
 func openLogFile(fsys disk.FS, path string, visit func(recordKind, []byte, location)) (*logFile, error) {
 	file, err := fsys.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -75,9 +73,6 @@ func openLogFile(fsys disk.FS, path string, visit func(recordKind, []byte, locat
 		var contents []byte
 		if kind, contents, err = readRecord(reader); err == nil {
 			visit(kind, contents, f.advance(contents))
-		}
-		if kind == sealRecord && len(contents) == sealSize {
-			f.seal = decodeSeal([sealSize]byte(contents))
 		}
 	}
 	if errors.Is(err, disk.ErrDamaged) {
@@ -109,17 +104,13 @@ func readRecord(r io.Reader) (recordKind, []byte, error) {
 	return recordKind(record[4]), record[recordHeaderSize:], nil
 }
 
-func encodeRecord(kind recordKind, contents []byte) []byte {
+// append writes a record, which is safe only once the file is synced.
+func (f *logFile) append(kind recordKind, contents []byte) (location, error) {
 	record := make([]byte, 4, recordHeaderSize+len(contents))
 	record = binary.BigEndian.AppendUint32(append(record, byte(kind)), uint32(len(contents)))
 	record = append(record, contents...)
 	binary.BigEndian.PutUint32(record, disk.Checksum(record[4:]))
-	return record
-}
-
-// append writes a record, which is safe only once the file is synced.
-func (f *logFile) append(kind recordKind, contents []byte) (location, error) {
-	if _, err := f.file.WriteAt(encodeRecord(kind, contents), f.size); err != nil {
+	if _, err := f.file.WriteAt(record, f.size); err != nil {
 		return location{}, err
 	}
 	return f.advance(contents), nil

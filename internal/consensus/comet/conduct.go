@@ -7,7 +7,7 @@ import (
 )
 
 // A tardy proposer is skipped for Limits.Skip, doubled from leastStrikes to mostStrikes times. Passing it over costs
-// only two fsyncs a lap, so even an honest one can be left out for long.
+// only two votes a lap, so even an honest one can be left out for long.
 const leastStrikes, mostStrikes = 2, 4
 
 // conduct is how a proposer has been using its turns. One that always proposed just within the timeout would waste no

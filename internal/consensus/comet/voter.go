@@ -103,7 +103,7 @@ type timedLog struct {
 	tempo *tempo.Meter
 }
 
-func (l timedLog) SaveVote(record []byte) (first bool, err error) {
+func (l timedLog) SaveVote(record []byte) error {
 	defer func(began time.Time) { l.tempo.Flushed(time.Since(began)) }(time.Now())
 	return l.Log.SaveVote(record)
 }

@@ -49,7 +49,6 @@ func (r *signerRig) recallWith(path string, data []byte) *Record {
 func TestDamageAfterAPowerCutNeverHidesAVote(t *testing.T) {
 	r := newSignerRig(t, Record{})
 	for height := int64(2); height < 12; height++ { // through three files
-		pathBefore, before := r.newestLog()
 		r.prevote(height)
 		path, whole := r.newestLog()
 		check := func(what string, at int, data []byte) {
@@ -61,10 +60,8 @@ func TestDamageAfterAPowerCutNeverHidesAVote(t *testing.T) {
 			flipped := slices.Clone(whole)
 			flipped[at] ^= 1 << (at % 8)
 			check("flipped", at, flipped)
-			if at < len(before) || path != pathBefore { // To lose only the last write is to be an old disk.
-				check("cut", at, whole[:at])
-				check("zeroed", at, append(whole[:at:at], make([]byte, len(whole)-at)...))
-			}
+			check("cut", at, whole[:at])
+			check("zeroed", at, append(whole[:at:at], make([]byte, len(whole)-at)...))
 		}
 	}
 }
@@ -74,6 +71,7 @@ func TestAVoteThatAPowerCutTearsIsNotTakenForDamage(t *testing.T) {
 	r.prevote(2)
 	for height := int64(3); height < 6; height++ {
 		_, before := r.newestLog()
+		unsigned := &signerRig{T: t, fs: r.fs.CrashClone(vfs.CrashCloneCfg{})} // The record is written only once the log is synced.
 		r.prevote(height)
 		path, whole := r.newestLog()
 		for range 200 {
@@ -86,7 +84,7 @@ func TestAVoteThatAPowerCutTearsIsNotTakenForDamage(t *testing.T) {
 			if rng.IntN(2) == 0 {
 				torn = torn[:len(before)+rng.IntN(len(whole)-len(before))]
 			}
-			record := r.recallWith(path, torn)
+			record := unsigned.recallWith(path, torn)
 			require.NotNil(t, record)
 			require.GreaterOrEqual(t, record.Last.At.Height, height-1)
 		}

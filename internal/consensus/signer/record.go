@@ -90,7 +90,7 @@ func (v Record) encode() []byte {
 
 func (v Record) encodeTwice() []byte { return bytes.Repeat(v.encode(), 2) }
 
-// Read returns nil if there is no intact record. One that is Logged may be a few votes old; see Recall.
+// Read returns nil if there is no intact record. One that is Logged may be behind the log; see Recall.
 func Read(fsys disk.FS, dir string) (*Record, error) {
 	data, err := disk.Read(fsys, fsys.PathJoin(dir, fileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

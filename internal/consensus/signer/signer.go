@@ -19,7 +19,7 @@ var (
 
 // A Log makes a vote durable, in one fsync with all that the vote depends on. It is the block log.
 type Log interface {
-	SaveVote(record []byte) (firstInFile bool, err error)
+	SaveVote(record []byte) error
 	LastVote() []byte
 }
 
@@ -131,15 +131,14 @@ func (s *Signer) permit(b Ballot) error {
 	return nil
 }
 
-// save makes a record durable in the log, and then copies it to the record's own file. That is synced once for each file
-// of the log, so that a restart knows to look in the log, and notices if that file has gone.
+// save makes a record durable in the log, and then in its own file. The log alone would not do, since it cannot show that
+// it has lost its end. The two syncs must not overlap, or a power cut between them would look like such a loss.
 func (s *Signer) save(record Record) error {
-	firstInFile, err := s.config.Log.SaveVote(record.encode())
-	if err == nil {
-		err = overwriteRecord(s.file, record)
+	if err := s.config.Log.SaveVote(record.encode()); err != nil {
+		return err
 	}
-	if err == nil && (firstInFile || s.recorded == 0) {
-		err = s.file.SyncData()
+	if err := overwriteRecord(s.file, record); err != nil {
+		return err
 	}
-	return err
+	return s.file.SyncData()
 }

@@ -149,7 +149,10 @@ func (r *signerRig) voteThrough(top int64) {
 func TestAVoteThatOnlyTheLogHasSyncedSurvivesAPowerCut(t *testing.T) {
 	for top := int64(1); top <= 16; top++ {
 		r := newSignerRig(t, Record{})
+		r.sign(1, 0, Prevote, 'A', nil)
+		early := r.Record()
 		r.voteThrough(top)
+		require.NoError(t, createRecord(r.fs, "/engine", early)) // as release 2.0.0 may have left it
 		r.cutPower()
 		r.cutPower()
 		r.sign(top, 0, Precommit, 'B', errAlreadySigned)
@@ -208,11 +211,8 @@ func TestAFailedSyncOfTheRecordEndsTheSigning(t *testing.T) {
 	var err error
 	r.Signer, err = Open(config, Record{})
 	require.NoError(t, err)
-	for height := range int64(memlog.Small.Blocks + 1) {
-		r.sign(height+1, 0, Prevote, 'A', nil)
-		r.decide(height + 1)
-		failing.Store(true)
-	}
+	r.voteThrough(2)
+	failing.Store(true)
 	r.sign(99, 0, Prevote, 'A', syscall.EIO)
 	failing.Store(false)
 	r.sign(100, 0, Prevote, 'A', syscall.EIO)
