@@ -33,11 +33,13 @@ func (n Name) hash() protocol.Hash {
 
 func uncased(name string) string { return strings.ToLower(name) }
 
-// fingerprint stays in the record for good, so that the name pays only once even if the table is lost.
-func (n Name) fingerprint() int64 {
-	hash := n.hash()
-	return int64(binary.BigEndian.Uint64(hash[:]))
+// hashes are all under which the name may be stored. The first two releases kept its case.
+func (n Name) hashes() []protocol.Hash {
+	return slices.Compact([]protocol.Hash{protocol.HashOf([]byte(n.Text)), n.hash()})
 }
+
+// A name's fingerprint stays in the record for good, so that it pays only once even if the table is lost.
+func fingerprint(name protocol.Hash) int64 { return int64(binary.BigEndian.Uint64(name[:])) }
 
 // The record holds the newest names, with their receipts. When it has twice as many, the others move to the table.
 const newestNames = 5
@@ -80,25 +82,36 @@ func (d *Device) PaidAs(name Name) (paid Paid, found bool, err error) {
 // Release frees a name for another payment.
 func (d *Device) Release(name Name) error {
 	return d.do(func() error {
-		hash := name.hash()
-		if d.answers[hash] != nil {
-			d.noteAnswer(&answer{answerHeader: answerHeader{Name: hash}})
+		for _, hash := range name.hashes() {
+			if d.answers[hash] != nil {
+				d.noteAnswer(&answer{answerHeader: answerHeader{Name: hash}})
+			}
+			a, err := d.answerTo(hash, name.Brief)
+			if a != nil {
+				err = d.edit(func(t *sales.Table) { t.KeepMemo(hash[:], []byte{0}) }) // which says that it is free
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if a, err := d.named(name); a == nil {
-			return err
-		}
-		return d.edit(func(t *sales.Table) {
-			t.KeepMemo(hash[:], []byte{0}) // which says that it is free
-		})
+		return nil
 	})
 }
 
 // named returns nil if no payment has a name.
-func (d *Device) named(name Name) (a *answer, err error) {
+func (d *Device) named(name Name) (*answer, error) {
 	if name.Text == "" {
 		return nil, nil
 	}
-	hash := name.hash()
+	for _, hash := range name.hashes() {
+		if a, err := d.answerTo(hash, name.Brief); a != nil || err != nil {
+			return a, err
+		}
+	}
+	return nil, nil
+}
+
+func (d *Device) answerTo(hash protocol.Hash, brief bool) (a *answer, err error) {
 	if a = d.answers[hash]; a != nil || !d.namesMoved {
 		return a, nil
 	}
@@ -108,12 +121,12 @@ func (d *Device) named(name Name) (a *answer, err error) {
 			a = readAnswer(codec.Reader(memo[1:]))
 		}
 	}
-	if name.Brief {
+	if brief {
 		err = d.consult(look)
 	} else {
 		err = d.edit(look)
 	}
-	if err == nil && memo == nil && slices.Contains(d.usedNames, name.fingerprint()) {
+	if err == nil && memo == nil && slices.Contains(d.usedNames, fingerprint(hash)) {
 		err = protocol.Errorf(NameUsed, "nothing was paid now: this device has paid under that name, and has since lost the details; look in the statement")
 	}
 	return a, err
@@ -143,8 +156,8 @@ func (d *Device) name(bill Bill, paid Paid, date int64) {
 
 func (d *Device) keepAnswer(name Name, a *answer) {
 	if a.Name = name.hash(); !name.Brief {
-		d.usedNames = append(d.usedNames, name.fingerprint())
-		d.unsaved = appendNumber(append(d.unsaved, partNameUsed), name.fingerprint())
+		d.usedNames = append(d.usedNames, fingerprint(a.Name))
+		d.unsaved = appendNumber(append(d.unsaved, partNameUsed), fingerprint(a.Name))
 	}
 	d.noteAnswer(a)
 }

@@ -36,13 +36,15 @@ const (
 	partLatestPaid              // the state's latestPaid
 	partNamed                   // an answerHeader, then blobs: the receipt, the bill's digest
 	partNamesMoved              // nothing
-	partTableVersion            // a sales.Reach
+	partTableVersion            // only in version 2: the first two numbers of a sales.Reach
 	partNameUsed                // a name's fingerprint
 	partStamps                  // the stamps
 	partInherited               // the state's inherited
 	partLog                     // blobs: all of the log's entries, and its heads
 	partOrder                   // blobs: a standing order's ID, and the order unless it is cancelled
 	partRipening                // the ripening
+	partReach                   // a sales.Reach
+	partOrdersMoved             // nothing
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -171,7 +173,7 @@ func (s *state) whole() []byte {
 	record = appendUnlessZero(record, partLatestPaid, s.latestPaid)
 	record = s.appendOrders(s.appendVersion(s.ripening.appendPart(record)))
 	s.unsaved = nil
-	return record
+	return append(record, partOrdersMoved)
 }
 
 // load rebuilds the state from a storage's records.
@@ -218,7 +220,7 @@ func (s *state) readStart(c *codec.Codec) {
 	case start.Kind != partStart:
 		c.Fail(errGarbled)
 	case start.Version == 1:
-		s.old = new(version1)
+		s.old, s.ordersMoved = new(version1), true
 	case start.Version != formatVersion:
 		c.Fail(protocol.ErrNewer)
 	}
@@ -271,7 +273,11 @@ func (s *state) readPart(c *codec.Codec) {
 		s.usedNames = append(s.usedNames, readNumber(c))
 	case partNamesMoved:
 		s.namesMoved = true
+	case partOrdersMoved:
+		s.ordersMoved = true
 	case partTableVersion:
+		s.noted.Version, s.noted.Billed = uint64(readNumber(c)), readNumber(c)
+	case partReach:
 		s.noted.Walk(c)
 	case partReceived, partForgotten, partRival, partAnswer, partPaged, partShelved, partWaits, partCounted:
 		s.readOldPart(kind[0], c)

@@ -23,6 +23,8 @@ type state struct {
 	turns   *turns            // nil until it has had one
 	roster  *protocol.Roster
 
+	ordersMoved bool // the table has no standing orders that the record lacks
+
 	ripening   ripening
 	inherited  protocol.Time // a turn from up to this time began under release 1.0.0
 	latestPaid protocol.Time // the latest date of any single request that it has paid

@@ -85,7 +85,7 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 	err := store.Update(func(w ordered.Writer) error {
 		t = sales.Open(w, sales.Context{
 			Standpoint: sales.Standpoint{Roster: d.roster, Dropped: d.Life&dropped != 0, AtHome: d.atHome()},
-			Owner:      protocol.PublicKey(d.Key[ed25519.SeedSize:]), Account: d.Account, Device: d.Device, Log: (*ownPayments)(&d.state),
+			Owner:      d.owner(), Account: d.Account, Device: d.Device, Log: (*ownPayments)(&d.state),
 			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window, DropLines: d.config.DropLines,
 		})
 		if t.Version < d.noted.Version { // it has been deleted, or put back from a backup
@@ -103,6 +103,8 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 	}
 	return err
 }
+
+func (s *state) owner() protocol.PublicKey { return protocol.PublicKey(s.Key[ed25519.SeedSize:]) }
 
 // followTable is the last step of an operation. It notes how far the table has got, and drops from the
 // log what that has taken in. The operation has succeeded without it, so it may fail unnoticed.
@@ -127,7 +129,7 @@ func (s *state) appendVersion(b []byte) []byte {
 	if s.noted == (sales.Reach{}) {
 		return b
 	}
-	return codec.Append(append(b, partTableVersion), s.noted.Walk)
+	return codec.Append(append(b, partReach), s.noted.Walk)
 }
 
 // ownPayments implements sales.Log.

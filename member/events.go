@@ -2,7 +2,6 @@ package member
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"ferrowmere.coop/tallyline/device/sales"
@@ -42,7 +41,7 @@ func (a Account) events(read func(*sales.Table) ([]sales.Event, error)) (list []
 		found, err := read(t)
 		list = []Event{}
 		for _, e := range found {
-			told := Event{ID: fmt.Sprintf("evt_%x", e.Fact), Type: e.Type, Time: e.At.Std().UTC(), Place: e.Place}
+			told := Event{ID: e.ID(), Type: e.Type, Time: e.At.Std().UTC(), Place: e.Place}
 			switch {
 			case e.Bill != nil:
 				told.Data, told.Subject = e.Bill, e.Bill.Ref

@@ -229,7 +229,10 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 
 // pay names the payment for its order, payee and day, and for how many before it came back.
 func (one *Instalment) pay(d *device.Device, bills []device.Bill) error {
-	name := fmt.Sprintf("\x00standing %q %s %s %d", one.ID, one.To, one.Day, one.try.Earlier)
+	name := fmt.Sprintf("\x00standing %q %s %s", one.ID, one.To, one.Day) // devices have stored such names, so this form must stay
+	if one.try.Earlier > 0 {
+		name += fmt.Sprint(" ", one.try.Earlier)
+	}
 	if _, _, err := d.PaidAs(device.Name{Text: name}); protocol.CodeOf(err) == device.Bounced { // an earlier order of this name made it
 		one.try.Earlier++
 		return one.pay(d, bills)

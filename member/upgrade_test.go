@@ -22,9 +22,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-const frozen = "../testdata/frozen/till"
-
-// A frozenTill is a copy of a folder that release 1.0.0 wrote, with what that release said of it.
+// A frozenTill is a copy of a folder that a release wrote, with what that release said of it.
 type frozenTill struct {
 	*testing.T `json:"-"`
 	dir        string
@@ -37,7 +35,9 @@ type frozenTill struct {
 	Loss    string
 }
 
-func copyFrozenTill(t *testing.T) *frozenTill {
+func copyFrozenTill(t *testing.T) *frozenTill { return copyFrozen(t, "../testdata/frozen/till") }
+
+func copyFrozen(t *testing.T, frozen string) *frozenTill {
 	f := &frozenTill{T: t, dir: t.TempDir()}
 	require.NoError(t, json.Unmarshal(fixture.Must(os.ReadFile(frozen+"/said.json")), f))
 	require.NoError(t, os.CopyFS(f.dir, os.DirFS(frozen+"/folder")))

@@ -28,6 +28,14 @@ type Event struct {
 	Loss     *Loss
 }
 
+// ID is the same only for the same news from the same device.
+func (e *Event) ID() string {
+	if e.Fact == [16]byte{} { // the second release named an event for its place
+		return "evt_" + Place{tableName{e.Place.table.device, anyTable}, e.Place.version, e.Place.index}.String()
+	}
+	return fmt.Sprintf("evt_%x", e.Fact)
+}
+
 // A Loss says that the device or the committee has lost records.
 type Loss struct {
 	Why   protocol.Code `json:"why"`   // Unreadable or ConfirmedBeforeLoss
@@ -64,16 +72,24 @@ type tableName struct {
 
 func (t *Table) name() tableName { return tableName{t.Device, t.lostVersion} }
 
-const placeFormat = "%d-%d-%d-%d"
+// A cursor of the second release does not say which of the device's tables gave it.
+const anyTable = math.MaxUint64
 
 func (p Place) String() string {
-	return fmt.Sprintf(placeFormat, p.table.device, p.version, p.index, p.table.lostVersion)
+	text := fmt.Sprintf("%d-%d-%d", p.table.device, p.version, p.index)
+	if p.table.lostVersion == anyTable {
+		return text
+	}
+	return fmt.Sprintf("%s-%d", text, p.table.lostVersion)
 }
 
 // ParsePlace reads what String gives. An empty text, or 0, is before every event.
 func ParsePlace(text string) (p Place, err error) {
-	_, err = fmt.Sscanf(text, placeFormat, &p.table.device, &p.version, &p.index, &p.table.lostVersion)
-	if text != "" && text != "0" && (err != nil || p.String() != text) {
+	if text == "" || text == "0" {
+		return p, nil
+	}
+	p.table.lostVersion = anyTable
+	if n, _ := fmt.Sscanf(text, "%d-%d-%d-%d", &p.table.device, &p.version, &p.index, &p.table.lostVersion); n < 3 || p.String() != text {
 		return p, errBadCursor
 	}
 	return p, nil
@@ -171,6 +187,9 @@ func (t *Table) dropOldEvents(most uint64) {
 // Events lists up to limit of those after a place, oldest first. It refuses to pass over any that it has dropped, unless it is asked for the oldest.
 // A place outlives a loss of rows, and leads to the event that tells of it.
 func (t *Table) Events(after Place, limit int) ([]Event, error) {
+	if after.table.lostVersion == anyTable {
+		after.table.lostVersion = t.lostVersion
+	}
 	if after.table.lostVersion < t.lostVersion && after.version >= t.lostVersion { // the device had not noted that its table got so far
 		after.version, after.index = t.lostVersion, 0
 	}

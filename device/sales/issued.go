@@ -117,6 +117,8 @@ func billNameKey(id string) []byte { return append([]byte{byBillName}, id...) }
 
 func (b *Issued) unpaidKey() []byte { return append(keyOf(unpaidBills, uint64(b.Made)), b.Ref...) }
 
+func (b *Issued) earliestPaid() protocol.Time { return max(1, protocol.Time(BilledSince(b.Ref)*1000)) }
+
 // lastSaid returns a bill as it was when its payments last changed, or nil.
 func (t *Table) lastSaid(ref string) *Issued {
 	if b := new(Issued); t.billsSince != 0 && t.read(issuedKey(ref), b.walk) {
@@ -141,7 +143,7 @@ func (t *Table) Issue(id, ref string, asked protocol.Amount) *Issued {
 }
 
 func (t *Table) fileIssued(b *Issued) {
-	t.billsSince = min(cmp.Or(t.billsSince, notYet), max(1, protocol.Time(BilledSince(b.Ref)*1000)))
+	t.billsSince = min(cmp.Or(t.billsSince, notYet), b.earliestPaid())
 	if t.write(issuedKey(b.Ref), b.walk); b.ID != b.Ref {
 		t.store.Put(billNameKey(b.ID), []byte(b.Ref))
 	}

@@ -47,6 +47,20 @@ func Salvage(damaged ordered.Store) func(*Table) {
 		if head := found[theHead][string(theHead)]; head != nil && !bytes.Contains(head, t.Owner[:]) {
 			return
 		}
+		readHead, readBill, readEvent := (*head).walk, (*Issued).walk, (*Event).walk
+		if isVersion2(found[theHead][string(theHead)]) {
+			readHead, readBill, readEvent = (*head).readVersion2, (*Issued).readVersion2, (*Event).readVersion2
+		}
+		for _, events := range []map[string][]byte{found[theEvents], found[theOutbox]} {
+			for key, value := range events {
+				var e Event
+				if codec.Decode(value, func(c *codec.Codec) { readEvent(&e, c) }) == nil {
+					events[key] = codec.Append(nil, e.walk)
+				} else {
+					delete(events, key)
+				}
+			}
+		}
 		for key, value := range found[byBill] {
 			if to, ref := splitBillKey([]byte(key)); key == string(billKey(to, ref)) {
 				t.editBill(to, ref, func(b *bill) { decode(value, b.walk) })
@@ -77,12 +91,12 @@ func Salvage(damaged ordered.Store) func(*Table) {
 			}
 		}
 		var old head
-		if codec.Decode(found[theHead][string(theHead)], old.walk) == nil {
+		if codec.Decode(found[theHead][string(theHead)], func(c *codec.Codec) { readHead(&old, c) }) == nil {
 			t.gone = old.gone
 		}
 		for _, key := range slices.Sorted(maps.Keys(found[theIssued])) {
 			var b Issued
-			if decode(found[theIssued][key], b.walk); t.lastSaid(b.Ref) == nil { // a row that was scavenged may be older than its copy
+			if codec.Decode(found[theIssued][key], func(c *codec.Codec) { readBill(&b, c) }) == nil && t.lastSaid(b.Ref) == nil { // a row that was scavenged may be older than its copy
 				t.fileIssued(&b)
 			}
 			t.doubts = true // the old table may not have heard of a loss

@@ -144,7 +144,9 @@ func (t *Table) Vouch(s *Standing) {
 }
 
 // Vouched reports whether an order can be paid with no review. One that has bounced cannot, since its number may go to any newcomer.
-func (t *Table) Vouched(s *Standing) bool { return !s.bounced() && t.Unchanged(s.To, s.epoch) }
+func (t *Table) Vouched(s *Standing) bool {
+	return s.failure != NeedsReview && !s.bounced() && t.Unchanged(s.To, s.epoch)
+}
 
 // Paid records a payment that DueBy asked for. Its Seq is 0 if an earlier order made it.
 func (s *Standing) Paid(try Try) {

@@ -92,7 +92,7 @@ type head struct {
 }
 
 const (
-	format        = 1
+	format        = 2
 	never, notYet = protocol.Time(0), protocol.Time(codec.MaxNumber)
 )
 
@@ -117,7 +117,10 @@ func (h *head) walk(c *codec.Codec) {
 // Open begins work on the table in a store. The caller must Close it before the transaction ends.
 func Open(store ordered.Writer, c Context) *Table {
 	t := &Table{Context: c, store: store, head: head{owner: c.Owner, Statement: Statement{Epoch: c.Roster.Epoch()}, dropped: c.Dropped, atHome: c.AtHome}}
-	if !t.read([]byte{theHead}, t.head.walk) {
+	old := isVersion2(store.Get([]byte{theHead}))
+	if old {
+		t.read([]byte{theHead}, t.head.readVersion2)
+	} else if !t.read([]byte{theHead}, t.head.walk) {
 		for range t.all() { // a new head would give out their numbers again
 			ordered.Abort(errRowGone)
 		}
@@ -125,6 +128,10 @@ func Open(store ordered.Writer, c Context) *Table {
 	t.opened = codec.Append(nil, t.head.walk)
 	if t.owner != c.Owner || t.Epoch > c.Roster.Epoch() {
 		ordered.Abort(fmt.Errorf("%w (they do not belong with its log)", ordered.ErrCorrupt))
+	}
+	if old {
+		t.leaveVersion2()
+		t.opened = nil
 	}
 	if lost := !c.Roster.OnPath(protocol.Stamp{Epoch: t.Epoch}); lost || t.dropped != c.Dropped || t.atHome != c.AtHome {
 		if lost {
@@ -150,6 +157,9 @@ func (t *Table) Close() {
 // Lose notes that the table has not got as far as its device has seen. It may lack receipts that were taken.
 // It gets its named bills back from their Copies.
 func (t *Table) Lose(seen Reach, bills [][]byte) {
+	if seen.EventsSince == 0 { // the second release noted these only in the table
+		seen.EventsSince, seen.Posts = t.EventsSince, t.Posts
+	}
 	t.Reach, t.news.loss = Reach{seen.Version + 1, max(t.Billed, seen.Billed), seen.EventsSince, seen.Posts}, Unreadable
 	t.lostAt, t.lostVersion, t.lostBilled = notYet, t.Version, t.Billed
 	t.doubtOpen()
