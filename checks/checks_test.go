@@ -37,3 +37,4 @@ func TestAnHonourLapsesByItsOwnClaimWindow(t *testing.T)        { run(t, "lapsed
 func TestOverBudgetNeedsThatManyBytes(t *testing.T)             { run(t, "budget") }
 func TestAHandoverIsPutOffOnlyWithCause(t *testing.T)           { run(t, "put_off") }
 func TestALiarIsExcusedOnlyItsOwnLie(t *testing.T)              { run(t, "charged") }
+func TestANewClockKillsNoProcessThatHasTheOld(t *testing.T)     { run(t, "same_clock") }

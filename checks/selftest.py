@@ -18,6 +18,7 @@ for part in "", ".exceptions", *(".hazmat.primitives." + x for x in ("asymmetric
     sys.modules["cryptography" + part] = MagicMock()
 
 import check
+import clocks
 import committee
 import market
 import plan
@@ -341,6 +342,25 @@ def charged() -> None:
             "status": [{"t": 15, "sent": 15, "node": 0, "reply": {"health": {"liars": [name]}}}]})
         c.named_liars()
         assert bool(c.broken) != right, (name, kinds, c.broken)
+
+
+def same_clock() -> None:
+    """A process that maps a clock's file, as the build `clocks` does, lives through a new clock of the same name."""
+    with tempfile.TemporaryDirectory() as folder:
+        clock = clocks.Clock(path := Path(folder, "node.clock"))
+        if not (reader := os.fork()):
+            clock.set(1)
+            while clock.shared[0] != 2:
+                pass
+            os._exit(0)
+        while not clock.shared[0]:
+            pass
+        for _ in range(5000):
+            clock = clocks.Clock(path)
+        began_at = clock.shared[:]
+        clock.set(2)
+        assert (ended := os.waitstatus_to_exitcode(os.waitpid(reader, 0)[1])) == 0, ended
+        assert began_at == bytes(8), began_at
 
 
 globals()[sys.argv[1]]()

@@ -7,9 +7,10 @@ class Clock:
     """The date of the processes that are started with `env`, even while they run."""
 
     def __init__(self, path):
-        path.write_bytes(bytes(8))
-        with open(path, "r+b") as file:
-            self.shared, self.env, self.ahead = mmap.mmap(file.fileno(), 8), {"WRONG_CLOCK": str(path)}, 0
+        with open(path, "a+b") as file:
+            file.truncate(8)  # never shorter: a process from an earlier fault may still have it mapped, and would die of reading past its end
+            self.shared, self.env = mmap.mmap(file.fileno(), 8), {"WRONG_CLOCK": str(path)}
+        self.set(0)
 
     def set(self, seconds):
         self.ahead, self.shared[:] = seconds, struct.pack("=q", seconds)
