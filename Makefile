@@ -12,7 +12,7 @@ CORES     ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # A plain `go build` lacks the tag, since Go has no default tags. Always give it: 59.4 MB against 79.6 (journal/binary-size.md).
 TAGS = -tags grpcnotrace
 
-.PHONY: help wasm build install dist run test test-long test-alone sim stories model bench fuzz check-outside mutate lint clean
+.PHONY: help wasm build install dist run test test-long sim stories model bench fuzz check-outside mutate lint clean
 
 .DEFAULT_GOAL := build
 
@@ -46,20 +46,14 @@ run: build
 ## test: run all but the long tests; add the race detector with TESTFLAGS=-race
 ## test-long: run the others, whose names begin with TestLong_: long fault runs, the simulation, most browser tests
 test:      WHICH = -skip '^TestLong_'
-test-long: WHICH = -run '^TestLong_' -skip '$(ALONE)'
-test-long: test-alone
+test-long: WHICH = -run '^TestLong_'
 
 # Several packages start whole committees, from the commands in bin/. So one is tested for every
 # eight cores, the longest first, and Go's cache of results, which cannot see those commands, is not used.
 # The tests are compiled as the commands were, so that no package is compiled twice; only the race
-# detector needs cgo. Vetting is left to lint.
-GOTEST = TALLYLINE_TEST_BIN='$(CURDIR)/bin' CGO_ENABLED=$(if $(findstring -race,$(TESTFLAGS)),1,0) $(GO) test $(TAGS) -vet=off -count=1 -timeout 30m
+# detector needs cgo. Vetting is left to lint. Go's timeout is for a whole package, and the longest takes 20 minutes under the detector.
+GOTEST = TALLYLINE_TEST_BIN='$(CURDIR)/bin' CGO_ENABLED=$(if $(findstring -race,$(TESTFLAGS)),1,0) $(GO) test $(TAGS) -vet=off -count=1 -timeout 60m
 LONGEST = ./web ./internal/node ./e2e ./cmd/tallyline-lab ./lab/sim ./internal/consensus ./internal/ledger ./client
-
-# These long tests need hundreds of blocks, one after another, so busy neighbours would use up their time.
-ALONE = FarBehindKeepsItsBlocks|GoesOnFromALiarsCertificate
-test-alone: build
-	$(GOTEST) -parallel 1 -run '$(ALONE)' $(TESTFLAGS) ./internal/node
 
 test test-long: build
 	$(GOTEST) -p $$(($(CORES) < 16 ? 2 : $(CORES) / 8)) $(WHICH) $(TESTFLAGS) $(LONGEST) ./...

@@ -38,3 +38,5 @@ The same test had run out of time in three earlier runs, and we were wrong to le
 
 We weighed a longer limit, a smaller set-up, and running it without the detector. Each asks less of it. So `make test-long` now runs it by itself, unchanged.
 `TestLong_ANodeGoesOnFromALiarsCertificateOnlyOnceItHasStoredIt` joins it, since it too needs many blocks in a row, and once ran out of time at a load of 280.
+
+That treated only the symptom. Both run beside the others again, since [2002](bugs/2002-one-deadline-for-a-whole-test.md) gave each step its own limit.

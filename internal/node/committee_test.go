@@ -24,13 +24,11 @@ import (
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/timing"
 	"ferrowmere.coop/tallyline/lab/check"
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/protocol"
 )
-
-// patience only ends a test that has hung; nothing here is judged by its speed.
-const patience = 2 * time.Minute
 
 const creditLimit = 1_000_000_00
 
@@ -42,6 +40,7 @@ type committee struct {
 	*local.Committee
 	t         *testing.T
 	ctx       context.Context
+	watchdog  watchdog
 	transport *dial.Transport
 	client    *client.Client
 	recorder  *record.Recorder
@@ -66,8 +65,7 @@ func startCommittee(t *testing.T, nodes int, quirks map[int]string) *committee {
 func startCommitteeOf(t *testing.T, spec local.Spec, quirks map[int]string) *committee {
 	t.Helper()
 	t.Parallel()
-	machine <- struct{}{}
-	t.Cleanup(func() { <-machine })
+	timing.TakeTurn(t, machine)
 	return launch(t, spec, quirks)
 }
 
@@ -77,12 +75,12 @@ func launch(t *testing.T, spec local.Spec, quirks map[int]string) *committee {
 	spec.Dir, spec.Binary = t.TempDir(), os.Args[0]
 	folders, err := local.Create(spec)
 	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	c := &committee{Committee: folders, t: t, ctx: ctx, transport: dial.New(dial.Options{}), stopTrade: func() {}}
+	c := &committee{Committee: folders, t: t, transport: dial.New(dial.Options{}), stopTrade: func() {}}
 	c.client = client.New(c.Roster, c.transport, client.Options{})
 	c.recorder = record.New(record.Terms{GrantLifetime: c.Roster.Charter.GrantLifetime.Std()})
+	stopWatching := c.watch()
 	t.Cleanup(func() {
-		cancel()
+		stopWatching()
 		c.stopTrade()
 		c.Close()
 		c.transport.Close()
@@ -91,7 +89,8 @@ func launch(t *testing.T, spec local.Spec, quirks map[int]string) *committee {
 	for i, quirk := range quirks {
 		c.Nodes[i].Env = []string{quirkVariable + "=" + quirk}
 	}
-	require.NoError(t, c.Start(ctx))
+	require.NoError(t, c.Start(c.ctx))
+	c.step("the nodes had started")
 	return c
 }
 
@@ -130,6 +129,7 @@ func (c *committee) enrol() *member {
 	m.trace = c.recorder.Device(uint64(m.Device), uint64(m.Account))
 	m.client = client.New(c.Roster, m.trace.Tap(c.Roster, c.transport), client.Options{})
 	c.members = append(c.members, m)
+	c.step("enrolling " + name)
 	return m
 }
 
@@ -175,22 +175,6 @@ func (c *committee) trade() {
 	c.awaitSyncs(50)
 }
 
-func (c *committee) await(what string, done func() bool) {
-	c.t.Helper()
-	for !done() {
-		if c.ctx.Err() != nil {
-			c.t.Fatalf("waited in vain for %s", what)
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
-func (c *committee) awaitSyncs(more int64) {
-	c.t.Helper()
-	target := c.syncs.Load() + more
-	c.await("more syncs", func() bool { return c.syncs.Load() >= target })
-}
-
 func (c *committee) admin(i int, path string) []byte {
 	response, err := http.Get(c.Nodes[i].AdminURL() + path)
 	if err != nil {
@@ -217,7 +201,14 @@ func (c *committee) metric(i int, name string) (value int) {
 func (c *committee) revive(i int) {
 	c.t.Helper()
 	require.NoError(c.t, c.Nodes[i].Start())
+	c.awaitReady(i)
+}
+
+func (c *committee) awaitReady(i int) {
+	c.t.Helper()
+	c.step(fmt.Sprintf("it began to wait for node %d to be ready", i))
 	require.NoError(c.t, c.Nodes[i].WaitReady(c.ctx))
+	c.step(fmt.Sprintf("node %d was ready", i))
 }
 
 // dependOn kills other nodes, so that syncs can go on only if all the rest vote.
@@ -233,6 +224,7 @@ func (c *committee) dependOn(killed ...int) {
 // they saw against the word of each running node of the newest committee.
 func (c *committee) judge() {
 	c.t.Helper()
+	c.step("the last syncs began")
 	c.stopTrade()
 	for _, m := range c.members {
 		require.NoError(c.t, m.sync(c.ctx))
@@ -246,8 +238,10 @@ func (c *committee) judge() {
 			judged.Honest = append(judged.Honest, roster.Committee().Nodes[place])
 		}
 	}
+	c.step("the check began")
 	report, err := judged.Check(c.ctx, c.recorder.Record())
 	require.NoError(c.t, err)
+	c.step("the check")
 	for _, breach := range report.Broken {
 		c.t.Error(breach)
 	}

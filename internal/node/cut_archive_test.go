@@ -46,6 +46,7 @@ func (c *committee) padArchive(orders int) {
 	for range orders {
 		_, err := c.client.Order(c.ctx, action, c.Steward)
 		require.NoError(c.t, err)
+		c.step("an order that pads the archive")
 	}
 }
 

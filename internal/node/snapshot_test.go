@@ -45,7 +45,7 @@ func startEagerly(t *testing.T, nodes int) *committee {
 	}
 	c := startCommittee(t, nodes, quirks)
 	c.trade()
-	c.await("more blocks than a node just fetches", func() bool { return c.health(0).Certified > 2*catchup.NewsEvery })
+	c.awaitHeight("more blocks than a node just fetches", 2*catchup.NewsEvery+1, func() uint64 { return c.health(0).Certified })
 	for i := range nodes {
 		c.awaitCheckpoint(i)
 	}
@@ -69,7 +69,7 @@ func (c *committee) votes(i int) (lacksHistory bool) {
 func (c *committee) becomeWhole(nodes ...int) {
 	for _, i := range nodes {
 		c.cue(i, "now")
-		require.NoError(c.t, c.Nodes[i].WaitReady(c.ctx))
+		c.awaitReady(i)
 		require.True(c.t, c.health(i).IsWhole())
 	}
 }
@@ -111,9 +111,8 @@ func TestLong_AnEmptiedNodeVotesFromASnapshotAndAnswersForHistoryOnlyOnceItHasIt
 func TestLong_ANodeThatIsFarBehindKeepsItsBlocksAndItsIndexAcrossASnapshot(t *testing.T) {
 	c := startEagerly(t, 4)
 	c.Nodes[0].Kill()
-	for left := c.health(1).Certified; c.health(1).Certified < left+300; { // so that a certificate is kept in between
-		c.awaitSyncs(checkpointWork)
-	}
+	certified := func() uint64 { return c.health(1).Certified }
+	c.awaitHeight("a certificate to be kept in between", certified()+300, certified)
 	c.padArchive(80) // more than one span
 	c.awaitSyncs(2 * checkpointWork)
 	c.Nodes[0].Env = []string{quirkVariable + "=" + withoutHistory}

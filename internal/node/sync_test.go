@@ -254,6 +254,6 @@ func TestLong_ANodeGoesOnFromALiarsCertificateOnlyOnceItHasStoredIt(t *testing.T
 	c := startCommittee(t, 4, map[int]string{3: "floods and signs only in its news"})
 	c.Nodes[2].Kill()
 	from := c.health(0).Applied
-	c.await("blocks that only the liar can certify", func() bool { return c.health(0).Applied > from+200 })
+	c.awaitHeight("blocks that only the liar can certify", from+201, func() uint64 { return c.health(0).Applied })
 	require.Greater(t, max(c.health(0).Certified, c.health(1).Certified), from+100)
 }

@@ -13,6 +13,7 @@ package check
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -80,7 +81,7 @@ func Run(ctx context.Context, rec *record.Record, nodes []Node) (*Report, error)
 
 	history := replayAll(ctx, nodes, expected, found)
 	if ctx.Err() != nil {
-		return nil, ctx.Err()
+		return nil, fmt.Errorf("%w; by then the check had found %v", ctx.Err(), found.List())
 	}
 
 	report := new(Report)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -155,6 +156,7 @@ func unfold(from *protocol.Posting, yield func(*Posting)) {
 // read asks until the node answers, or has had its time to catch up.
 func (r *remote) read(ctx context.Context, q protocol.Query, answers func(*protocol.View) bool) (*protocol.View, error) {
 	q.Height, q.Node, q.Alone, q.Key = r.height, r.node.Key, true, protocol.PublicKeyOf(r.committee.Steward)
+	var earlier error // the latest try may have failed only because the context ended
 	for {
 		view, err := r.ask(ctx, q)
 		if err == nil && answers(view) {
@@ -169,8 +171,9 @@ func (r *remote) read(ctx context.Context, q protocol.Query, answers func(*proto
 		}
 		select {
 		case <-time.After(pollInterval):
+			earlier = err
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, fmt.Errorf("reading %s at height %d: %w; its last answer was: %v", q.Kind, r.height, ctx.Err(), cmp.Or(earlier, err))
 		}
 	}
 }
