@@ -53,14 +53,15 @@ func TestLong_AWalletThatCannotConnectDoubtsADateThatIsFarOut(t *testing.T) {
 	ada.Press("Up to date")
 	ada.See("No signal")
 	for _, days := range []int{400, 0, -400} {
-		ada.Eval(`async (days) => {
-			Date.now = () => performance.timeOrigin + performance.now() + days * 864e5;
+		wrong := time.Now().AddDate(0, 0, days)
+		ada.Eval(`async (days, wrong) => {
+			Date.now = () => wrong;
 			(await import("/wallet/state.js")).update({ days });
-		}`, days)
+		}`, days, wrong.UnixMilli())
 		if days == 0 {
 			require.NotContains(t, ada.Text(), "says that today is")
 		} else {
-			ada.See("Not connected", "says that today is", time.Now().AddDate(0, 0, days).Format("2006"))
+			ada.See("Not connected", "says that today is", wrong.Format("2006"))
 		}
 	}
 	ada.Inspect("wrong-date")

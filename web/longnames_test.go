@@ -9,6 +9,7 @@ func TestLong_TheLongestNamesAndNotesFitEveryScreenOfASale(t *testing.T) {
 	c := up(t)
 	shop, buyer, note := strings.Repeat("Щ", 64), strings.Repeat("ண", 64), strings.Repeat("ж", 45)
 	stall, ada := readyMember(t, c, shop, 200_00), readyMember(t, c, buyer, 400_00)
+	stall.phone.AtMidday()
 	ada.inspectInBothLanguages("long-home", "You can spend", "Puede")
 	stall.phone.SetOnline(false)
 	ada.phone.SetOnline(false)

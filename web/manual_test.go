@@ -18,6 +18,8 @@ var manualImages = flag.String("images", "", "save the manual's images in this `
 func TestLong_TheManualsImagesShowASaleAndTheConsole(t *testing.T) {
 	c := up(t)
 	bakery, ada := readyMember(t, c, "Millbrook Bakery", 100_00), readyMember(t, c, "Ada Thorne", 400_00, "Tablet")
+	bakery.phone.AtMidday()
+	ada.phone.AtMidday()
 	for name, bill := range map[string]device.Bill{
 		"Tom Reed":    {To: ada.key.Account, Amount: 45_00, Ref: "Fence"},
 		"José García": {To: bakery.key.Account, Amount: 32_00, Ref: "Cake"},

@@ -30,6 +30,7 @@ func (m *member) watchHands() (counts func() string) {
 func TestLong_WithNoSignalASaleTakesTwoTapsOnEachSideAndTheTakingsAddUp(t *testing.T) {
 	c := up(t)
 	stall, ada := readyMember(t, c, "Millbrook Bakery", 200_00), readyMember(t, c, "Ada Thorne", 400_00)
+	stall.phone.AtMidday()
 	stall.phone.SetOnline(false)
 	ada.phone.SetOnline(false)
 	stall.Press("Get paid")
@@ -147,6 +148,7 @@ func TestLong_TheWholeHistoryIsSearchedAndExportedWithNoSignal(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	tom := c.AddDevice(c.OpenAccount("Tom Reed", 1000_00).Account, "", 900_00)
+	stall.phone.AtMidday()
 	stall.Press("Get paid", "7")
 	stall.Type("What is it for", "Piñata")
 	stall.Press("Show my request")
@@ -191,6 +193,8 @@ func TestLong_ThePadsTakingsAreTodays(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.phone.AtMidday()
+	require.Contains(t, []string{"12", "13"}, stall.Eval(`() => new Date().getHours()`))
 	const syncNow = `async () => { await (await import("/wallet/sync.js")).sync({ read: true }) }`
 	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 26_50}))
 	c.Sync(tom)

@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"fmt"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,8 +17,48 @@ import (
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
+// noRoutineSyncs drops the page's long timers, so that nothing which follows can be the work of a routine sync.
+func (m *member) noRoutineSyncs() {
+	m.Eval(`() => {
+		const later = setTimeout;
+		window.setTimeout = (f, ms = 0, ...rest) => (ms <= 2000 || f.name !== "syncSoon") && later(f, ms, ...rest);
+	}`)
+}
+
+// countPages counts, from now on, the pages of history that the wallet asks for and gets. The first few fail.
+func (m *member) countPages(failing int) {
+	m.Eval(`(failing) => {
+		const [{ postMessage }, pages] = [Worker.prototype, (window.pages = { asked: 0, came: 0, failed: [] })];
+		Worker.prototype.postMessage = function (call, ...rest) {
+			if (call.method === "fillHistory") {
+				const note = ({ refusal }) => (refusal ? pages.failed.push(refusal.error) : pages.came++);
+				this.addEventListener("message", ({ data }) => data.id === call.id && note(JSON.parse(data.reply)));
+				const failure = new MessageEvent("message", { data: { id: call.id, reply: '{"refusal": {"error": "unavailable"}}' } });
+				if (pages.asked++ < failing) return queueMicrotask(() => this.dispatchEvent(failure));
+			}
+			postMessage.call(this, call, ...rest);
+		};
+	}`, failing)
+}
+
+// awaitOlder waits for one page after another, until the wallet lacks nothing. That may take only so many.
+func (m *member) awaitOlder(most int) {
+	m.t.Helper()
+	const whole = `!(await import("/wallet/state.js")).state.historyLacks`
+	defer func() { m.t.Log("pages of history:", m.Eval(`() => JSON.stringify(pages)`)) }()
+	for {
+		done, came := m.Eval(`async () => `+whole) == "true", fixture.Must(strconv.Atoi(m.Eval(`() => pages.came`)))
+		if require.LessOrEqual(m.t, came, most, "pages were fetched twice"); done {
+			return
+		}
+		m.Until(fmt.Sprint("the older payments' page ", came+1), `async (came) => pages.came > came || `+whole, came)
+	}
+}
+
 func TestLong_ANewTillOfAnOldAccountSellsAtOnceAndSearchesOnWithSignal(t *testing.T) {
 	t.Parallel()
+	stall := &member{t: t, phone: browsertest.NewBrowser(t)}
+	stall.phone.AtMidday()
 	var behind atomic.Int64
 	behind.Store(int64(40 * 24 * time.Hour))
 	now := func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
@@ -35,17 +77,16 @@ func TestLong_ANewTillOfAnOldAccountSellsAtOnceAndSearchesOnWithSignal(t *testin
 	c.Heartbeat()
 
 	site := browsertest.NewStandIn(t, c.Founding, clienttest.Nodes{Committee: c}, nil)
-	stall := &member{t: t, phone: browsertest.NewBrowser(t)}
 	stall.Page = stall.phone.Open(site.Origin + "/#restore/" + sheet.Text())
+	stall.See("Start")
+	stall.noRoutineSyncs()
+	stall.countPages(0)
 	stall.Press("Start", "Get paid", "8", "Show my request")
 	stall.paste(fixture.Must(market.payer().Pay(fixture.Must(device.ParseInvoice(c.Founding.Ledger, stall.shownCode())))).Receipt)
 	stall.See("This payment is good")
 	stall.Press("Done", "History")
 	stall.See("not on this device yet")
-	// A routine sync fetches them, and may be 90 s away, which is all the patience of one wait.
-	stall.Eval(`() => { setTimeout(() => (window.rested = true), 80_000) }`)
-	stall.Until("most of the wallet's rest", `async () => window.rested || !(await import("/wallet/state.js")).state.historyLacks`)
-	stall.Until("the older payments", `async () => !(await import("/wallet/state.js")).state.historyLacks`)
+	stall.awaitOlder(device.DefaultWindow/protocol.MaxPage + 2)
 
 	site.NoSignal.Store(true)
 	stall.Type("Search", "wedding")
@@ -61,6 +102,25 @@ func TestLong_ANewTillOfAnOldAccountSellsAtOnceAndSearchesOnWithSignal(t *testin
 	stall.Eval(`() => { location.hash = "takings/40" }`)
 	stall.See("cannot add them up")
 	stall.Inspect("takings-not-kept")
+}
+
+func TestLong_AnOpenHistoryFetchesANewGapThoughAPageFails(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 1000_00).Account, "", 900_00)
+	stall.noRoutineSyncs()
+	stall.Eval(syncAndRead)
+	stall.countPages(1)
+	stall.Press("History")
+	for range protocol.MaxPage + 300 {
+		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 1}))
+	}
+	c.Sync(tom)
+	stall.Until("news of the sales", `async (all) => {
+		await (await import("/wallet/sync.js")).sync({ read: true });
+		return (await import("/wallet/state.js")).state.balance === all;
+	}`, protocol.MaxPage+300)
+	stall.awaitOlder(2)
+	require.Equal(t, "1", stall.Eval(`() => pages.failed.length`))
 }
 
 func TestLong_ATillThatIsLeftAloneCatchesUpOnADayAfterTwoSyncs(t *testing.T) {

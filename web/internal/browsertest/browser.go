@@ -32,9 +32,12 @@ func chromium(t testing.TB) string {
 // A Browser is one phone: a Chromium process with its own disk, camera and network.
 type Browser struct {
 	Network *Network
+	// RandomRests leaves the wallet's rests between syncs as random as they really are, which a crowd of phones needs.
+	RandomRests bool
 
 	t       testing.TB
 	dir     string
+	zone    string   // its time zone, if not the machine's
 	route   []string // the flags that say how it reaches the nodes
 	process *exec.Cmd
 	remote  *rod.Browser

@@ -23,6 +23,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
+	"ferrowmere.coop/tallyline/internal/testkit/timing"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -58,8 +59,8 @@ func UpAmended(t testing.TB, amend func(*protocol.Charter), flags ...string) *Co
 func up(t testing.TB, amend func(*protocol.Charter), configure func(*home.Config), flags []string) *Committee {
 	t.Helper()
 	chromium(t)
-	turns <- struct{}{}
-	t.Cleanup(func() { <-turns })
+	timing.TakeTurn(t, turns)
+	timing.AvoidMonthsEnd()
 	binary := testbin.Path(t, "tallyline-node")
 	dir := filepath.Join(t.TempDir(), "committee")
 	if amend != nil {

@@ -10,6 +10,8 @@ import (
 	"github.com/go-rod/rod/lib/input"
 	"github.com/go-rod/rod/lib/proto"
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/testkit/timing"
 )
 
 // A Page is one tab. It is worked by keyboard alone, so every test shows that this is possible.
@@ -35,6 +37,10 @@ func (b *Browser) Open(url string) *Page {
 	require.NoError(b.t, proto.EmulationSetFocusEmulationEnabled{Enabled: true}.Call(tab))
 	require.NoError(b.t, proto.NetworkEnable{}.Call(tab))
 	p.tellOnline()
+	p.tellZone()
+	if !b.RandomRests {
+		p.BeforeEachLoad(evenRests)
+	}
 	require.NoError(b.t, tab.Timeout(patience).Navigate(url))
 	return p
 }
@@ -115,14 +121,18 @@ func (p *Page) Eval(function string, args ...any) string {
 // Until waits for a JavaScript function to return something truthy.
 func (p *Page) Until(what, function string, args ...any) {
 	p.t.Helper()
+	defer timing.Wait(p.t, what, patience)()
+	var last any
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		// An error may only mean that the page is between two documents.
 		result, err := p.tab.Timeout(patience).Eval(`async (...args) => Boolean(await (`+function+`)(...args))`, args...)
-		if err == nil && result.Value.Bool() {
+		if err != nil {
+			last = err // which may only mean that the page is between two documents
+		} else if last = false; result.Value.Bool() {
 			return
 		}
 	}
-	p.t.Fatalf("waited in vain for %s; the screen says:\n%s", what, p.Text())
+	p.t.Errorf("waited in vain for %s; the last answer was %v", what, last)
+	p.t.Fatalf("the screen says:\n%s", p.Text())
 }
 
 // Text is all that the page says.

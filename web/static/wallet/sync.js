@@ -3,6 +3,7 @@
 
 import { call } from "../common/core.js";
 import { newestHandovers, siteAnswers } from "../common/network.js";
+import { fetchWhileIdle } from "./older.js";
 import { change, state, update } from "./state.js";
 
 const second = 1000;
@@ -21,6 +22,8 @@ let failures = 0;
 let queue = Promise.resolve();
 let queued = false;
 let inFlight = false;
+/** @type {AbortController | undefined} */
+let idle;
 
 /** A sync that nodes have turned away may rest for over a minute, and nothing should wait behind that. */
 function hurry() {
@@ -75,6 +78,7 @@ async function attempt(args) {
   if (state.phase === "new" && navigator.serviceWorker?.controller) lookForNewNodes(); // joining needs them too
   if (["new", "locked", "retired"].includes(state.phase)) return;
   clearTimeout(timer);
+  idle?.abort();
   attempts++;
   inFlight = true;
   let outcome;
@@ -87,7 +91,7 @@ async function attempt(args) {
     showTrouble(watch);
     outcome = await change("sync", args).finally(() => (watch.on = false));
     failures = 0;
-    if (lacked && outcome.quiet) fillWhileIdle();
+    if (lacked && outcome.quiet) idle = fetchWhileIdle();
     localStorage.setItem("near", outcome.near);
     update({ link: "idle", syncError: undefined, synced: { began, short: outcome.short } });
     return outcome;
@@ -101,14 +105,6 @@ async function attempt(args) {
     inFlight = false;
     planNext(!document.hidden && outcome?.comesBack);
   }
-}
-
-/** Fetches the history that the wallet lacks. Each page holds up a sale for a moment, so it stops at the member's next touch, or the next sync. */
-async function fillWhileIdle() {
-  const [last, touched] = [attempts, new AbortController()];
-  for (const kind of ["pointerdown", "keydown"]) addEventListener(kind, () => touched.abort(), { signal: touched.signal });
-  while ((await change("fillHistory").catch(() => false)) && state.historyLacks && attempts === last && !touched.signal.aborted); // the next sync tries again
-  touched.abort();
 }
 
 /**

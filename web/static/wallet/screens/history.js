@@ -6,9 +6,10 @@ import { icon } from "../../common/icons.js";
 import { field, list, notice, section } from "../../common/widgets.js";
 import { heading, time } from "../format.js";
 import { t } from "../language.js";
+import { fetchOlder } from "../older.js";
 import { failure, form, paymentRow } from "../parts.js";
 import { lastList } from "../shell.js";
-import { change, follow, refresh, state, update } from "../state.js";
+import { follow, state, update } from "../state.js";
 import { betweenSyncs, catchUp } from "../sync.js";
 
 const pageRows = 50;
@@ -100,12 +101,6 @@ async function exportAll() {
     file = new Blob([step.head, file, step.rows]);
   } while (step.next);
   download(`tallyline-${state.account}.csv`, "text/csv", file);
-}
-
-/** Routine syncs fetch older payments too, but only while the wallet is left alone, and in a rush with no names. */
-export async function fetchOlder(signal) {
-  while (state.historyLacks && !signal.aborted && (await change("fillHistory").catch(() => false)));
-  if (state.link === "idle" && (await call("fetchNames").catch(() => false))) await refresh().catch(reportError);
 }
 
 export const whatIsMissing = () => (state.stopped === "lost" ? notice("warn", t.history.lost) : state.historyBehind ? notice("info", t.history.behind) : state.historyLacks && notice("info", t.history.lacks));

@@ -7,13 +7,14 @@ import { facts, link, list, notice } from "../../common/widgets.js";
 import { readyToChime } from "../chime.js";
 import { day, decimalMark, midnight, money, time } from "../format.js";
 import { t } from "../language.js";
+import { fetchOlder } from "../older.js";
 import { amountField, codeCard, failure, form, noteField, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { present } from "../shell.js";
 import { change, changeAtOnce, follow, state } from "../state.js";
 import { catchUp } from "../sync.js";
 import { whyStopped } from "./funds.js";
-import { fetchOlder, whatIsMissing } from "./history.js";
+import { whatIsMissing } from "./history.js";
 import { notKept } from "./install.js";
 import { showRequest } from "./receive.js";
 
