@@ -36,7 +36,7 @@ func TestCIRunsEveryTestThatTheRaceDetectorLeavesOut(t *testing.T) {
 	script, err := os.ReadFile("../.ci/run")
 	require.NoError(t, err)
 	all, run := testsOf(t, ""), testsOf(t, "race")
-	for _, step := range regexp.MustCompile(`(?m)^plain (.*) -run '?([^' \n]+)`).FindAllStringSubmatch(string(script), -1) {
+	for _, step := range regexp.MustCompile(`(?m)^\tplain (.*) -run '?([^' \n]+)`).FindAllStringSubmatch(string(script), -1) {
 		for pattern := range strings.SplitSeq(step[2], "|") {
 			before, wanted := len(run), regexp.MustCompile(pattern)
 			for _, test := range all {

@@ -12,11 +12,13 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
+	"ferrowmere.coop/tallyline/internal/testkit/timing"
 )
 
 // patience bounds what should take a moment. It is long, for busy machines.
@@ -46,8 +48,9 @@ func TestMain(m *testing.M) {
 type world struct {
 	*testing.T
 	*local.Committee
-	work string
-	cli  string // another build of tallyline to run, if any
+	work  string
+	cli   string       // another build of tallyline to run, if any
+	heard atomic.Value // the latest command and what it printed, for a wait that fails
 }
 
 // sharedWorld is for tests that only add accounts of their own.
@@ -65,6 +68,7 @@ func sharedWorld(t *testing.T) *world {
 // ownWorld is for tests that stop nodes, or need another charter.
 func ownWorld(t *testing.T, spec local.Spec) *world {
 	t.Parallel()
+	timing.AvoidMonthsEnd()
 	spec.Dir, spec.Binary = t.TempDir(), testbin.Path(t, "tallyline-node")
 	committee, err := start(spec)
 	if err != nil {
@@ -228,6 +232,7 @@ func (w *world) try(format string, args ...any) (r reply) {
 	w.Helper()
 	line := fmt.Sprintf(format, args...)
 	out, err := w.command(line + " --json").Output()
+	w.heard.Store(fmt.Sprintf("%.200s: %.2000s", line, out))
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		r.status = exit.ExitCode()
 	}
@@ -268,6 +273,7 @@ func (w *world) refused(code, format string, args ...any) reply {
 func (w *world) text(format string, args ...any) string {
 	w.Helper()
 	out, err := w.command(fmt.Sprintf(format, args...)).CombinedOutput()
+	w.heard.Store(fmt.Sprintf("%.200s: %.2000s", fmt.Sprintf(format, args...), out))
 	if err != nil {
 		w.Fatalf("tallyline %.200s: %v: %s", fmt.Sprintf(format, args...), err, out)
 	}
@@ -300,9 +306,10 @@ func (w *world) balance(name string) reply {
 
 func (w *world) eventually(what string, done func() bool) {
 	w.Helper()
+	defer timing.Wait(w, what, patience)()
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(200 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			w.Fatalf("waited %v for %s", patience, what)
+			w.Fatalf("waited %v for %s; the last command was %v", patience, what, w.heard.Load())
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
+	"ferrowmere.coop/tallyline/internal/testkit/timing"
 	"ferrowmere.coop/tallyline/lab"
 	"ferrowmere.coop/tallyline/lab/report"
 )
@@ -29,8 +30,7 @@ var machine = make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 1))
 // takeTurn runs a test beside as many others as the machine has room for.
 func takeTurn(t *testing.T) {
 	t.Parallel()
-	machine <- struct{}{}
-	t.Cleanup(func() { <-machine })
+	timing.TakeTurn(t, machine)
 }
 
 // call runs the program with --json, reads what it prints into result, and checks its exit status.
