@@ -56,7 +56,7 @@ func (c *Client) firstWord(ctx context.Context, id device.Identity, q protocol.Q
 	for _, i := range c.rank(committee)[:cap(heard)] {
 		node := committee.Nodes[i]
 		q.Node, q.Time = node.Key, c.ledgerTime()
-		wait := Wait{Query: protocol.SignQuery(roster.Ledger, id.Key, q), Until: UntilNews, For: LongestCall}
+		wait := Wait{Query: protocol.SignQuery(roster.Ledger, id.Key, q), Until: UntilNews, For: LongestCall, Plain: true}
 		go func() {
 			advice, err := c.transport.Wait(ctx, node, wait)
 			if err != nil && ctx.Err() == nil {

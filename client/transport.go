@@ -52,6 +52,8 @@ type Wait struct {
 	// Came and Awaited count the caller's receipts that have settled in this rush, and those that have not, if it has just
 	// read and has many. From many such counts the node judges when the rush will end.
 	Came, Awaited uint32
+	// Plain is the form of version 2, which every node knows. It has no counts, and is shown only plain notices.
+	Plain bool
 }
 
 // Until is what a device waits for. After that, it always waits for its turn too.

@@ -65,7 +65,7 @@ func (x *exchange) lookAgain() (enough bool, err error) {
 		return false, err
 	}
 	x.refill, x.Synced, x.rush = last.refill, Synced{Status: status}, true
-	x.fatesFirst = last.payers.areMany() && x.plan.Lines > 0 && x.device.Roster().Committee().Rules >= 2 // older nodes have no line
+	x.fatesFirst = last.payers.areMany() && x.plan.Lines > 0 && x.device.Roster().Committee().Rules >= 3 // older nodes have no line
 	if x.begin(status, true); !last.woken || x.fatesFirst {
 		x.Lines = 0
 	}

@@ -235,7 +235,7 @@ func (c *Client) beLetDown(w *waiting, missed bool) (rest time.Duration, hopeles
 }
 
 func (c *Client) askToWait(ctx context.Context, w *waiting, lasts time.Duration) (Advice, error) {
-	wait, q := Wait{Until: w.until, For: lasts}, protocol.Query{Kind: protocol.QueryUpdate, Account: w.id.Account, Node: w.node.Key, Time: c.ledgerTime()}
+	wait, q := Wait{Until: w.until, For: lasts, Plain: c.Roster().Committee().Rules < 3}, protocol.Query{Kind: protocol.QueryUpdate, Account: w.id.Account, Node: w.node.Key, Time: c.ledgerTime()}
 	if w.until == UntilCalm {
 		if w.payers.areMany() && time.Since(w.payers.at) < time.Second {
 			wait.Came, wait.Awaited = uint32(w.payers.came), uint32(w.payers.waiting)

@@ -255,9 +255,9 @@ func (h *history) moveIn() {
 	h.order(p.OK, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members, ""), First: 1, Openings: members[1:]})
 	h.order(p.OK, p.Action{Kind: p.UndoMove})
 	books := p.BooksOf(members, "second try")
-	upper := h.order(p.OK, p.Action{Kind: p.MoveIn, Books: books, Openings: members[:1]}).Account
-	h.order(p.Unbalanced, p.Action{Kind: p.MoveIn, Books: books, First: 1, Openings: members[:1]})
-	h.order(p.OK, p.Action{Kind: p.MoveIn, Books: books, First: 1, Openings: members[1:]})
+	upper := h.order(p.OK, p.Action{Kind: p.MoveInMore, Books: books, Openings: members[:1]}).Account
+	h.order(p.Unbalanced, p.Action{Kind: p.MoveInMore, Books: books, First: 1, Openings: members[:1]})
+	h.order(p.OK, p.Action{Kind: p.MoveInMore, Books: books, First: 1, Openings: members[1:]})
 	h.order(p.OK, p.Action{Kind: p.RenameAccount, Account: upper, Name: "Upper Farm"})
 }
 

@@ -65,7 +65,12 @@ func sharedWorld(t *testing.T) *world {
 // ownWorld is for tests that stop nodes, or need another charter.
 func ownWorld(t *testing.T, spec local.Spec) *world {
 	t.Parallel()
-	spec.Dir, spec.Binary = t.TempDir(), testbin.Path(t, "tallyline-node")
+	return worldOf(t, spec, testbin.Path(t, "tallyline-node"))
+}
+
+// worldOf starts a committee of some build of tallyline-node.
+func worldOf(t *testing.T, spec local.Spec, binary string) *world {
+	spec.Dir, spec.Binary = t.TempDir(), binary
 	committee, err := start(spec)
 	if err != nil {
 		t.Fatal(err)

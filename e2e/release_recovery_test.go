@@ -12,7 +12,7 @@ import (
 // Release 1.0.0 carries out one recovery in its own way, and is upgraded in the middle of another.
 func TestLong_RecoveriesOfTheFirstReleaseAreReplayedAndFinished(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4, Amend: func(c *protocol.Charter) { c.Rules = 1 }})
-	old, oldNode, newNode := w.withFirstRelease(), w.buildFirstRelease("tallyline-node"), w.Nodes[0].Command[0]
+	old, oldNode, newNode := w.withFirstRelease(), w.buildRelease(firstRelease, "tallyline-node"), w.Nodes[0].Command[0]
 	w.Kill()
 	for _, n := range w.Nodes {
 		w.check(n.Wipe())

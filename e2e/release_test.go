@@ -10,23 +10,25 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// firstRelease is the commit of release 1.0.0.
-const firstRelease = "ded9d1a5"
+// These are the commits of releases 1.0.0 and 2.0.0.
+const firstRelease, secondRelease = "ded9d1a5", "d2daf9ed"
 
-// withFirstRelease returns the same world with the tallyline of release 1.0.0, built from the repository's history.
-func (w *world) withFirstRelease() *world {
-	return &world{T: w.T, Committee: w.Committee, work: w.work, cli: w.buildFirstRelease("tallyline")}
+// withRelease returns the same world with the tallyline of a release, built from the repository's history.
+func (w *world) withRelease(commit string) *world {
+	return &world{T: w.T, Committee: w.Committee, work: w.work, cli: w.buildRelease(commit, "tallyline")}
 }
 
-func (w *world) buildFirstRelease(program string) (path string) {
+func (w *world) withFirstRelease() *world { return w.withRelease(firstRelease) }
+
+func (w *world) buildRelease(commit, program string) (path string) {
 	dir := w.TempDir()
-	if exec.Command(testbin.Need(w, "git"), "-C", "..", "archive", "-o", filepath.Join(dir, "source.tar"), firstRelease).Run() != nil {
-		w.Skipf("this copy of the repository lacks commit %s", firstRelease)
+	if exec.Command(testbin.Need(w, "git"), "-C", "..", "archive", "-o", filepath.Join(dir, "source.tar"), commit).Run() != nil {
+		w.Skipf("this copy of the repository lacks commit %s", commit)
 	}
 	build := exec.Command("sh", "-c", "tar xf source.tar && go build -trimpath -buildvcs=false ./cmd/"+program)
 	build.Dir = dir
 	if out, err := build.CombinedOutput(); err != nil {
-		w.Fatalf("building release 1.0.0: %v\n%s", err, out)
+		w.Fatalf("building %s: %v\n%s", commit, err, out)
 	}
 	return filepath.Join(dir, program)
 }

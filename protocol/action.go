@@ -47,6 +47,7 @@ const (
 	ReopenAccount    ActionKind = "reopen_account" // under a number that an accepted loss has left vacant
 	RegainDevice     ActionKind = "regain_device"  // likewise
 	MoveIn           ActionKind = "move_in"        // OpenAccounts, with balances and old numbers
+	MoveInMore       ActionKind = "move_in_more"   // MoveIn, for books that have a reference
 	UndoMove         ActionKind = "undo_move"      // whose books are only partly in
 	RenameAccount    ActionKind = "rename_account"
 
@@ -203,7 +204,9 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: MoveIn, Since: 2, fields: []field{booksField}, By: ByClerk, says: sayMoveIn, lists: listMoveIn,
 }, {
-	Kind: UndoMove, Since: 2, says: func(*Action) Sentence {
+	Kind: MoveInMore, Since: 3, fields: []field{booksRefField, booksField}, says: sayMoveIn, lists: listMoveIn,
+}, {
+	Kind: UndoMove, Since: 3, says: func(*Action) Sentence {
 		return Sentence{"undo the import of balances that is not finished: give back its debts, close the accounts that it has opened, and free their old numbers"}
 	},
 }, {
@@ -229,7 +232,7 @@ func (k ActionKind) Spec() (spec ActionSpec, known bool) {
 }
 
 // Opens reports whether it opens the accounts in its Openings.
-func (k ActionKind) Opens() bool { return k == OpenAccounts || k == MoveIn }
+func (k ActionKind) Opens() bool { return k == OpenAccounts || k == MoveIn || k == MoveInMore }
 
 // MakesGood reports whether it pays a payee for a spend that was not paid.
 func (k ActionKind) MakesGood() bool { return k == MakeGood || k == ChargePayer }
@@ -298,7 +301,7 @@ func (a Action) Identity() (name, terms ShortHash, once bool) {
 	case MakeGood, ChargePayer:
 		a.Displaced = false
 		named, once = a, true
-	case OpenAccounts, MoveIn:
+	case OpenAccounts, MoveIn, MoveInMore:
 		if a.Books != (Books{}) {
 			return a.Books.PartName(a.First), digest(a), true
 		}
@@ -341,7 +344,7 @@ type Opening struct {
 	Devices  []Enrolment `json:"devices,omitzero"`
 	// Invited makes Recovery an invitation, which can only be accepted.
 	Invited bool `json:"invited,omitzero"`
-	// Only MoveIn has these.
+	// Only MoveIn and MoveInMore have these.
 	MemberNo string `json:"member_no,omitzero"`
 	Balance  Amount `json:"balance,omitzero"`
 }

@@ -58,9 +58,17 @@ func BooksOf(members []Opening, ref string) Books {
 	return Books{HashOf(rows).ShortHash(), uint64(len(members)), ref}
 }
 
+// Kind is that of the orders which bring the books.
+func (b Books) Kind() ActionKind {
+	if b.Ref == "" {
+		return MoveIn
+	}
+	return MoveInMore
+}
+
 // PartName is the name, as Action.Identity gives it, of the part that begins at a row.
 func (b Books) PartName(first uint64) ShortHash {
-	return HashOf(encode((&Action{Kind: MoveIn, Books: b, First: first}).walk)).ShortHash()
+	return HashOf(encode((&Action{Kind: b.Kind(), Books: b, First: first}).walk)).ShortHash()
 }
 
 // RefName is the name that the ledger uses up with the first part that it takes. Its terms are the ID.
@@ -88,11 +96,15 @@ func (o *Opening) walkMoved(c *codec.Codec) {
 	refuseUnless(c, -o.Limit <= o.Balance && o.Balance <= MaxAmount, BadAmount, "a balance is beyond its limit")
 }
 
+func booksRefField(a *Action, c *codec.Codec) {
+	walkText(c, &a.Books.Ref, MaxNameBytes)
+	c.Require(a.Books.Ref != "", "further books need a reference")
+}
+
 func booksField(a *Action, c *codec.Codec) {
 	c.Fixed(a.Books.ID[:])
 	codec.Number(c, &a.Books.Rows)
 	codec.Number(c, &a.First)
-	walkText(c, &a.Books.Ref, MaxNameBytes)
 	codec.List(c, &a.Openings, MaxOpenings, (*Opening).walkMoved)
 	c.Require(len(a.Openings) > 0, "the order opens no account")
 	if debts, credits := SumBalances(a.Openings); a.Books != (Books{}) || a.First > 0 || debts > 0 || credits > 0 {
@@ -105,7 +117,7 @@ func sayMoveIn(a *Action) Sentence {
 	if debts, credits := SumBalances(a.Openings); debts > 0 || credits > 0 {
 		s = append(s, ". The opening balances come to ", credits, " above zero and ", debts, " below")
 	}
-	if a.Books.Ref != "" {
+	if a.Kind == MoveInMore {
 		s = append(s, ". They are from the books ", quoted(a.Books.Ref), ", and come on top of any that have moved in before")
 	}
 	return s

@@ -23,9 +23,24 @@ func (n *Notice) walkSigned(c *codec.Codec) {
 	codec.Number(c, &n.Time)
 	codec.Number(c, &n.Began)
 	codec.Number(c, &n.Stopped)
-	c.Flag(&n.Busy)
-	c.Flag(&n.Full)
-	c.Flag(&n.Laden)
+	var set uint8
+	flags := []*bool{&n.Busy, &n.Full, &n.Laden}
+	for i, flag := range flags {
+		if *flag {
+			set |= 1 << i
+		}
+	}
+	codec.Number(c, &set)
+	if c.Require(set < 1<<len(flags), "a notice has an unknown flag"); c.Reading() {
+		for i, flag := range flags {
+			*flag = set>>i&1 == 1
+		}
+	}
+}
+
+// Plain returns the notice without what nodes and devices of version 2 cannot read.
+func (n Notice) Plain() Notice {
+	return Notice{Time: n.Time, Began: n.Began, Stopped: n.Stopped, Busy: n.Busy}
 }
 
 func (n *Notice) walk(c *codec.Codec) {

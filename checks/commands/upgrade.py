@@ -124,7 +124,7 @@ class Story(losses.Story):
             w.bin = self.new
             for turn, node in enumerate(self.dice.sample(range(NODES), NODES)):
                 self.await_spare()
-                if turn == NODES - 1 and (said := w.run(["rules", "change", "--to", "2", *STEWARDS])).get("error") != "node_not_ready":
+                if turn == NODES - 1 and (said := w.run(["rules", "change", "--to", "3", *STEWARDS])).get("error") != "node_not_ready":
                     yield f"with one node of 1.0.0 left, a change of the rules gets {said}"
                 w.stop(node, signal.SIGTERM)
                 self.await_trade()
@@ -136,13 +136,13 @@ class Story(losses.Story):
                 if turn in (1, 4):
                     self.traders[turn].update()
             self.await_spare()
-            proposal = w.must(["rules", "change", "--to", "2", "--propose", *keys("ada")])["proposal"]
+            proposal = w.must(["rules", "change", "--to", "3", "--propose", *keys("ada")])["proposal"]
             w.must(["order", "approve", proposal, *keys("ben")])
             self.await_trade()
             for trader in self.traders[2:4]:
                 trader.update()
             self.await_spare()
-            if (status := self.status())["rules"] != 2 or status["whole_archives"] != NODES:
+            if (status := self.status())["rules"] != 3 or status["whole_archives"] != NODES:
                 yield f"after the upgrade, the status is {status}"
             for node in 0, 1:  # One comes back from the old release's backup, and one from nothing.
                 w.stop(node)

@@ -268,7 +268,7 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 		return steward.LeftOpen(ctx, reader, roster, action)
 	})
 	switch action.Kind {
-	case protocol.OpenAccounts, protocol.MoveIn:
+	case protocol.OpenAccounts, protocol.MoveIn, protocol.MoveInMore:
 		d.Account = result.Account
 		if len(action.Openings) == 1 {
 			o := action.Openings[0]

@@ -54,6 +54,8 @@ func (o overview) Text(w io.Writer) {
 			line("Moving in", o.MovingIn, "held for an import that lacks "+counted(o.RowsAwaited, "row")+"; run it again, or `account undo-import`")
 		} else if o.RowsToSettle > 0 {
 			line("Moving in", o.MovingIn, "the committee is still settling "+counted(o.RowsToSettle, "account"))
+		} else if o.MovingIn > 0 { // Version 2 of the rules counts no rows.
+			line("Moving in", o.MovingIn, "held for an import that is not finished; run it again")
 		}
 		line("Dues owed", o.DuesOwed, "members pay "+o.Levy.Describe().String())
 	})

@@ -82,6 +82,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.ReopenAccount:    {theLedger, (*Ledger).reopenAccount},
 	protocol.RegainDevice:     {aMember, (*Ledger).regainDevice},
 	protocol.MoveIn:           {theLedger, (*Ledger).moveIn},
+	protocol.MoveInMore:       {theLedger, (*Ledger).moveIn},
 	protocol.UndoMove:         {theLedger, (*Ledger).undoMove},
 	protocol.RenameAccount:    {aMember, always((*Ledger).rename)},
 
@@ -279,8 +280,9 @@ func (l *Ledger) changeCommittee(a allowedAction) protocol.Result {
 	}
 	l.block.Committee, l.block.lossAccepted = a.Committee, len(a.Archives) > 0
 	if l.block.lossAccepted && a.Plan != nil && l.Rules() >= 2 {
-		l.skipLostNumbers()
-		l.endLentKeys()
+		if l.skipLostNumbers(); l.Rules() >= 3 {
+			l.endLentKeys()
+		}
 	}
 	return protocol.Result{}
 }

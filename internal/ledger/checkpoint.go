@@ -9,7 +9,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// CheckpointVersion goes up whenever walk lists anything else. A node replays its archive rather than read another version.
+// CheckpointVersion goes up if walk writes other bytes for a state that a release could reach. Avoid that: nodes have signed
+// those bytes as snapshots, and would have to replay their archives. Write what new rules add only once they are in force.
 const CheckpointVersion = 2
 
 // ErrGarbled is what Restore wraps if it can read the bytes, but they are not a checkpoint in this build's format.
@@ -98,7 +99,7 @@ func (s *state) walk(st *stream) {
 		(*done).walk(c)
 	})
 	s.walkInbox(st)
-	s.walkArrival(st)
+	s.walkArrivals(st)
 }
 
 func (t *trade) walk(c *codec.Codec) {
@@ -113,11 +114,17 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.sales.rate)
 	c.Fixed(a.recovery[:])
 	c.Fixed(a.origin[:])
-	codec.Signed(c, &a.invitedUntil, &a.openedAt, &a.longLogsPaid, &a.small.wholeAt)
-	codec.Signed(c, &a.opened, &a.small.first, &a.small.last)
+	codec.Signed(c, &a.invitedUntil, &a.openedAt, &a.longLogsPaid)
+	codec.Signed(c, &a.opened)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments, &a.invitedAfter)
-	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.hasBookkeeper, &a.clerkInvited, &a.undone)
+	hasMore := a.sinceVersion3 != sinceVersion3{}
+	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.hasBookkeeper, &a.clerkInvited, &hasMore)
+	if hasMore {
+		codec.Signed(c, &a.small.wholeAt)
+		codec.Signed(c, &a.small.first, &a.small.last)
+		c.Flags(&a.undone)
+	}
 }
 
 func (m *metClaim) walk(c *codec.Codec) {

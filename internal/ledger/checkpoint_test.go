@@ -64,7 +64,7 @@ func TestACheckpointKeepsTheLedgersTotals(t *testing.T) {
 		Signatures: []protocol.Endorsement{{Key: protocol.PublicKey{4}, Signature: protocol.Signature{9}}},
 		Withdrawn:  true, Decided: 5, Code: protocol.NoFunds, Account: 6,
 	}, 8}}
-	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9, levy{protocol.Levy{Monthly: 10, Share: 11}, 12, 13, true}, trade{18, 19, 20, protocol.Breakdown{Sales: 21, Refunds: 22, Dues: 23, PaidOut: 24, WrittenOff: 25, MadeGood: -26}}, moveProgress{33, 34}, 27, 28, inbox, 14, clerk}, protocol.Hash{5}, 6, 8
+	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9, levy{protocol.Levy{Monthly: 10, Share: 11}, 12, 13, true}, trade{18, 19, 20, protocol.Breakdown{Sales: 21, Refunds: 22, Dues: 23, PaidOut: 24, WrittenOff: 25, MadeGood: -26}}, moveProgress{}, 27, 28, inbox, 14, clerk}, protocol.Hash{5}, 6, 8
 	l.ceilings, l.voidings, l.freeSlot = ceilings{29, 30}, voidings{31, 32}, l.recent.add(spendSlot{})
 	r := fixture.Must(restoreState(l))
 	require.Equal(t, []any{l.totals, l.bylaws, l.epochIDs, l.outcome, l.limits, l.sweepAt, l.ceilings, l.voidings, l.freeSlot}, []any{r.totals, r.bylaws, r.epochIDs, r.outcome, r.limits, r.sweepAt, r.ceilings, r.voidings, r.freeSlot})

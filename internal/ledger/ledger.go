@@ -67,6 +67,7 @@ func (s state) open() *Ledger {
 	l.indexOrders()
 	l.indexInbox()
 	l.indexMemberNos()
+	l.noteMoveProgress()
 	return l
 }
 
@@ -295,6 +296,9 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 		if !l.present().SameStewards(&a.Committee.Bylaws) {
 			l.mark(stewardsSetting.of())
 		}
+		if l.Rules() == 2 && a.Committee.Rules > 2 {
+			l.adoptMoves()
+		}
 		l.epoch, l.bylaws = l.epoch+1, append(slices.Clip(l.bylaws), a.Committee.Bylaws)
 		l.epochIDs = append(slices.Clip(l.epochIDs), l.outcome.ShortHash())
 		l.raiseCeilings()
@@ -305,6 +309,7 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 			l.clerk = protocol.Clerk{}
 		}
 	}
+	l.noteMoveProgress()
 	l.block, l.command = nil, nil
 	return a
 }
@@ -339,7 +344,7 @@ func (s *state) fork() state {
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
 	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops, f.claims = s.stops.fork(), s.claims.fork()
-	f.arrival.unsettled = slices.Clip(s.arrival.unsettled)
+	f.arrivals = s.forkArrivals()
 	f.marks, f.rolls = s.marks.fork(), s.rolls.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
 	f.orders, f.months, f.inbox = slices.Clip(s.orders), slices.Clip(s.months), slices.Clip(s.inbox) // only ever appended to or replaced

@@ -11,14 +11,17 @@ import (
 // A cooperative's old books come in parts, in any order. Each part opens its accounts, and moves their debts to the
 // reserve at once, so that no debtor ever has more credit than the books give. The reserve holds that money as its escrow,
 // which keeps it from every other use. Balances above zero are paid from it only once the last part has shown that all add up.
-// Until then the stewards can undo the move, since the reserve still has all that it must give back.
+//
+// From version 3 the ledger takes one list at a time, and one under each reference. undomove.go undoes one that cannot be finished.
 
-// An arrival is the books that are not all in, or not all settled. The ledger takes one list at a time.
+// An arrival is some books that are not all in, or not all settled.
 type arrival struct {
 	protocol.Books
+	opened     uint64          // of its rows
 	held, owed protocol.Amount // the debts that back the credits, and the sum of those
 	undone     bool
-	unsettled  []openingBalance // never changed in place
+	// unsettled has the credits that are still to be paid. From version 3 it has the other accounts too, until all are in.
+	unsettled []openingBalance
 }
 
 type openingBalance struct {
@@ -26,67 +29,79 @@ type openingBalance struct {
 	amount  protocol.Amount
 }
 
-// moveProgress is how far the arrival has come, as protocol.Overview says it. At most one of the two is not zero.
-type moveProgress struct{ awaited, toSettle uint64 }
+func (r arrival) isPartlyIn() bool { return r.opened < r.Rows && !r.undone }
 
 func (l *Ledger) moveIn(a allowedAction) protocol.Result {
-	r, awaited := l.arrival, l.move.awaited
-	switch {
-	case a.Books == protocol.Books{} && (awaited == 0 || !protocol.HasMemberNos(a.Openings)):
+	if a.Books == (protocol.Books{}) {
 		return l.openOnce(a)
-	case a.Books == r.Books && awaited > 0:
-	case r.Books != protocol.Books{}: // They could never be finished if another order took a number that they have yet to bring.
-		return protocol.Result{Code: protocol.AlreadyImported}
-	case l.isUsed(a.Books.RefName()) || l.isUsed(a.Books.EndName()):
-		return protocol.Result{Code: protocol.AlreadyImported}
-	default:
-		r, awaited = arrival{Books: a.Books}, a.Books.Rows
 	}
-	rows := uint64(len(a.Openings))
+	isThis, r := func(r arrival) bool { return r.Books == a.Books }, arrival{Books: a.Books}
+	if i := slices.IndexFunc(l.arrivals, isThis); i >= 0 {
+		r = l.arrivals[i]
+	}
+	takesRef := r.opened == 0 && l.Rules() >= 3
+	if r.undone || takesRef && (len(l.arrivals) > 0 || l.isUsed(r.RefName()) || l.isUsed(r.EndName())) {
+		return protocol.Result{Code: protocol.AlreadyImported}
+	}
 	debts, credits := protocol.SumBalances(a.Openings)
-	if r.held, r.owed = r.held+debts, r.owed+credits; rows > awaited || rows == awaited && r.held != r.owed || r.owed > maxLimits {
+	r.opened, r.held, r.owed = r.opened+uint64(len(a.Openings)), r.held+debts, r.owed+credits
+	if r.opened > r.Rows || r.opened == r.Rows && r.held != r.owed || r.owed > maxLimits {
 		return protocol.Result{Code: protocol.Unbalanced}
 	}
 	result := l.openOnce(a)
 	if result.Code != protocol.OK {
 		return result
-	} else if awaited == r.Rows {
+	} else if takesRef {
 		l.beginMove(r.Books)
 	}
 	for i, o := range a.Openings {
 		id := result.Account + protocol.AccountID(i)
-		if r.unsettled = append(r.unsettled, openingBalance{id, o.Balance}); o.Balance < 0 {
+		if o.Balance > 0 || l.Rules() >= 3 {
+			r.unsettled = append(r.unsettled, openingBalance{id, o.Balance})
+		}
+		if o.Balance < 0 {
 			l.transfer(protocol.Posting{Kind: protocol.MovedByOpening, Account: id, To: protocol.Reserve, Amount: -o.Balance})
 		}
 	}
 	l.editAccount(protocol.Reserve).escrow += debts
-	if l.move.awaited = awaited - rows; l.move.awaited == 0 {
+	if !r.isPartlyIn() {
 		r.unsettled = slices.DeleteFunc(slices.Clone(r.unsettled), func(b openingBalance) bool { return b.amount <= 0 })
 	}
-	l.arrival = r
+	l.arrivals = append(slices.DeleteFunc(l.arrivals, isThis), r)
 	return result
 }
 
 func (l *Ledger) beginMove(books protocol.Books) {
 	l.mark(cell(books.RefName())).terms = books.ID
-	if none := (protocol.Books{}).RefName(); !l.isUsed(none) { // Only a ledger's first books need no reference.
-		l.mark(cell(none)).terms = books.RefName()
-	}
+	l.requireRefs()
 	l.mark(moveSetting.of()) // An order to undo that was drafted before now meant another move.
+}
+
+// requireRefs uses up the empty reference, which is only for a ledger's first books.
+func (l *Ledger) requireRefs() {
+	if none := (protocol.Books{}).RefName(); !l.isUsed(none) {
+		l.mark(cell(none)).terms = none
+	}
 }
 
 func (l *Ledger) isUsed(name protocol.ShortHash) bool {
 	return l.markOf(cell(name)).terms != protocol.ShortHash{}
 }
 
-// undoMove leaves the books' reference used up, so no part of them that was held back can come afterwards.
-func (l *Ledger) undoMove(allowedAction) protocol.Result {
-	if l.move.awaited == 0 {
-		return protocol.Result{Code: protocol.NotWaiting}
+// adoptMoves is called as version 3 follows version 2, whose books took no reference.
+//
+// All that finished books have left is a mark whose terms are its own name. Each claim that was met has such a mark too.
+// So has a pay-out of 0.01 or a write-off of nothing, after which even the first books need a reference.
+func (l *Ledger) adoptMoves() {
+	var ownNames uint32
+	for _, m := range l.marks.stored {
+		if m.cell == cell(m.terms) && m.terms != (protocol.ShortHash{}) && m.account == protocol.Reserve {
+			ownNames++
+		}
 	}
-	l.arrival.undone, l.move.awaited = true, 0
-	l.mark(cell(l.arrival.UndoneName())).terms = l.arrival.ID
-	return protocol.Result{}
+	if len(l.arrivals) > 0 || ownNames > l.claims.len {
+		l.requireRefs()
+	}
 }
 
 // openOnce opens a part's accounts, unless that could bring an old number twice.
@@ -103,11 +118,21 @@ func (l *Ledger) openOnce(a allowedAction) protocol.Result {
 		}
 		brought[key] = struct{}{}
 	}
+	// Books that are partly in could never be finished if another order took a number that they have yet to bring.
+	if len(brought) > 0 && l.mustWait(a.Books) {
+		return protocol.Result{Code: protocol.AlreadyImported}
+	}
 	result := l.openAccounts(a)
 	if result.Code == protocol.OK {
 		maps.Copy(l.memberNos, brought)
 	}
 	return result
+}
+
+// mustWait reports whether other books are partly in, and these have not begun.
+func (s *state) mustWait(books protocol.Books) bool {
+	return slices.ContainsFunc(s.arrivals, arrival.isPartlyIn) &&
+		!slices.ContainsFunc(s.arrivals, func(r arrival) bool { return r.Books == books })
 }
 
 // memberNoHash stands for an old number in the index, which thus has no pointers for the garbage collector to follow.
@@ -124,57 +149,81 @@ func (l *Ledger) indexMemberNos() {
 	}
 }
 
-// settleMove pays the next few credits of books that are all in, or closes the next few accounts of books that are undone.
+// settleMove pays the next few credits of the first books that are all in, or closes the next few accounts if they are undone.
 func (l *Ledger) settleMove() {
-	r := &l.arrival
-	if r.Books == (protocol.Books{}) || l.move.awaited > 0 {
+	i := slices.IndexFunc(l.arrivals, func(r arrival) bool { return !r.isPartlyIn() })
+	if i < 0 {
 		return
 	}
+	r := &l.arrivals[i]
 	for _, b := range r.unsettled[:min(len(r.unsettled), protocol.MoveStep)] {
 		if r.unsettled = r.unsettled[1:]; r.undone {
-			l.undoOpening(b)
+			l.undoOpening(r, b)
 		} else {
-			l.payFromHeld(protocol.MovedByOpening, b.account, b.amount)
+			r.owed -= b.amount
+			l.payFromHeld(r, protocol.MovedByOpening, b.account, b.amount)
 		}
 	}
-	if l.move.toSettle = uint64(len(r.unsettled)); l.move.toSettle > 0 {
+	if len(r.unsettled) > 0 {
 		return
 	} else if !r.undone {
-		l.mark(cell(r.EndName())).terms = r.ID
+		l.mark(cell(r.EndName())).terms = r.EndName()
 	}
-	*r = arrival{}
+	l.arrivals = slices.Delete(l.arrivals, i, i+1)
 }
 
-func (l *Ledger) payFromHeld(kind protocol.Movement, to protocol.AccountID, amount protocol.Amount) {
-	l.arrival.held -= amount
+func (l *Ledger) payFromHeld(r *arrival, kind protocol.Movement, to protocol.AccountID, amount protocol.Amount) {
+	r.held -= amount
 	l.editAccount(protocol.Reserve).escrow -= amount
 	l.transfer(protocol.Posting{Kind: kind, Account: protocol.Reserve, To: to, Amount: amount})
 }
 
-// undoOpening closes an account like any leaver's, so whatever it has paid or been paid meanwhile stands.
-func (l *Ledger) undoOpening(b openingBalance) {
-	if b.amount < 0 {
-		l.payFromHeld(protocol.MovedByUndoing, b.account, -b.amount)
+// moveProgress is how far the arrivals have come, as protocol.Overview says it.
+type moveProgress struct{ awaited, toSettle uint64 }
+
+// noteMoveProgress leaves it zero before version 3, whose nodes would not all sign it.
+func (s *state) noteMoveProgress() {
+	s.move = moveProgress{}
+	for _, r := range s.arrivals {
+		switch {
+		case s.Rules() < 3:
+		case r.isPartlyIn():
+			s.move.awaited += r.Rows - r.opened
+		default:
+			s.move.toSettle += uint64(len(r.unsettled))
+		}
 	}
-	l.closeAccount(allowedAction{Action: &protocol.Action{Account: b.account}})
-	l.editAccount(b.account).undone = true
-	_, memberNo := splitLabel(*l.accountNames.at(b.account))
-	delete(l.memberNos, memberNoHash(memberNo))
 }
 
-// isUndone is false again once the stewards have reopened the account.
-func (a *account) isUndone() bool { return a.undone && a.closed }
+// heldForArrivals is what the reserve's escrow must be.
+func (s *state) heldForArrivals() (sum protocol.Amount) {
+	for i := range s.arrivals {
+		sum += s.arrivals[i].held
+	}
+	return sum
+}
 
-func (s *state) walkArrival(st *stream) {
-	r, c := &s.arrival, st.Codec
-	c.Fixed(r.ID[:])
-	walkText(&r.Ref, c)
-	codec.Signed(c, &r.Rows, &s.move.awaited, &s.move.toSettle)
-	codec.Signed(c, &r.held, &r.owed)
-	c.Flags(&r.undone)
-	walkList(st, &r.unsettled, func(b *openingBalance, c *codec.Codec) {
-		codec.Signed(c, &b.account)
-		codec.Signed(c, &b.amount)
-		c.Require(b.account < s.accounts.len, "an opening balance is nobody's")
+func (s *state) forkArrivals() []arrival {
+	forked := slices.Clone(s.arrivals)
+	for i := range forked {
+		forked[i].unsettled = slices.Clip(forked[i].unsettled) // they are never changed in place
+	}
+	return forked
+}
+
+func (s *state) walkArrivals(st *stream) {
+	walkList(st, &s.arrivals, func(r *arrival, c *codec.Codec) {
+		c.Fixed(r.ID[:])
+		codec.Signed(c, &r.Rows, &r.opened)
+		codec.Signed(c, &r.held, &r.owed)
+		walkList(st, &r.unsettled, func(b *openingBalance, c *codec.Codec) {
+			codec.Signed(c, &b.account)
+			codec.Signed(c, &b.amount)
+			c.Require(b.account < s.accounts.len, "an opening balance is nobody's")
+		})
+		if int(s.epoch) < len(s.bylaws) && s.Rules() >= 3 {
+			walkText(&r.Ref, c)
+			c.Flags(&r.undone)
+		}
 	})
 }

@@ -13,8 +13,9 @@ import (
 func partsOf(size int, members ...p.Opening) []p.Action { return partsUnder("", size, members...) }
 
 func partsUnder(ref string, size int, members ...p.Opening) (parts []p.Action) {
+	books := p.BooksOf(members, ref)
 	for some := range slices.Chunk(members, size) {
-		parts = append(parts, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members, ref), First: uint64(size * len(parts)), Openings: some})
+		parts = append(parts, p.Action{Kind: books.Kind(), Books: books, First: uint64(size * len(parts)), Openings: some})
 	}
 	return parts
 }

@@ -48,10 +48,14 @@ func (b *lookBack) name(id protocol.AccountID) string {
 	return name
 }
 
-// isFound reports whether an account has the words of a search in its name, or all of it as its old number, whatever zeros are in front.
+// isFound reports whether an account has the words of a search in its name, or all of it as its old number.
+// From version 3, zeros in front of that do not count.
 func (b *lookBack) isFound(id protocol.AccountID, search string, words []string) bool {
 	name, memberNo := b.label(id)
-	return memberNo != "" && strings.EqualFold(strings.TrimLeft(memberNo, "0"), strings.TrimLeft(search, "0")) || protocol.HasWords(name, words)
+	if b.Rules() >= 3 {
+		memberNo, search = protocol.MemberNoKey(memberNo), protocol.MemberNoKey(search)
+	}
+	return strings.EqualFold(memberNo, search) || protocol.HasWords(name, words)
 }
 
 // A formerLabel is what an account was called before it was renamed.
@@ -111,9 +115,9 @@ func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 		}
 		return line.From
 	}
-	// A payer's account was open, so its row need not be read. Version 1 withholds its name for the block that opened it.
+	// A payer's account was open, so its row need not be read. Earlier versions withhold its name for the block that opened it.
 	isPayer := func(line *protocol.Line) bool {
-		return line.From != q.Account && line.Kind == protocol.MovedBySpend && b.Rules() >= 2
+		return line.From != q.Account && line.Kind == protocol.MovedBySpend && b.Rules() >= 3
 	}
 	for lines := range slices.Chunk(view.Statement.Entries, warmBatch) {
 		warm(&b.accountNames, nil, lines, otherIn, firstByte)

@@ -32,7 +32,7 @@ func (l *Ledger) countSmallPayments(payer protocol.AccountID, moves []protocol.M
 			payees = append(payees, m.To)
 		}
 	}
-	if len(payees) == 0 || l.Rules() < 2 {
+	if len(payees) == 0 || l.Rules() < 3 {
 		return
 	}
 	s := &l.editAccount(payer).small

@@ -115,7 +115,7 @@ func (orders Orders) NamesakesLeft(ctx context.Context, c *client.Client, key ed
 		}
 		done := false
 		// An order opens all of its accounts, or none. But a member who has moved in may have been renamed since.
-		if len(found) > 0 && (len(found) == len(order.Action.Openings) || order.Action.Kind == protocol.MoveIn) {
+		if len(found) > 0 && (len(found) == len(order.Action.Openings) || order.Action.Kind != protocol.OpenAccounts) {
 			done, err = wasDone(ctx, c, key, order.Action)
 			progressed()
 		}

@@ -58,7 +58,7 @@ func (m Import) Orders() (orders Orders) {
 	const rest = 256 // of an opening with all its devices
 	first, part := 0, protocol.Action{Kind: protocol.OpenAccounts, Books: protocol.BooksOf(m.Members, m.Ref)}
 	if m.movesIn() {
-		part.Kind = protocol.MoveIn
+		part.Kind = part.Books.Kind()
 	}
 	for openings := range chunks(m.Members, protocol.MaxOpenings, func(o *protocol.Opening) int { return len(o.Name) + rest }) {
 		openings = slices.Clone(openings)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"iter"
 	"strings"
 
 	"ferrowmere.coop/tallyline/client"
@@ -50,8 +51,11 @@ func (m Mover) Check(ctx context.Context, list MemberList, ref string, progresse
 		}
 		return false, err
 	}
-	var terms [3]protocol.ShortHash
-	for i, name := range []protocol.ShortHash{books.EndName(), books.RefName(), books.UndoneName()} {
+	if ref != "" && m.isUnderVersion2() {
+		return false, protocol.Errorf(protocol.NewerVersion, "further books "+needVersion3)
+	}
+	var terms [4]protocol.ShortHash
+	for i, name := range []protocol.ShortHash{books.EndName(), books.RefName(), books.UndoneName(), books.PartName(0)} {
 		if terms[i], err = m.usedFor(ctx, name); err != nil {
 			return false, err
 		}
@@ -60,12 +64,14 @@ func (m Mover) Check(ctx context.Context, list MemberList, ref string, progresse
 	if ref != "" {
 		under = fmt.Sprintf(" under the reference %q", ref)
 	}
-	ended, taken, undone, none := terms[0], terms[1], terms[2], protocol.ShortHash{}
+	ended, taken, undone, firstPart, none := terms[0], terms[1], terms[2], terms[3], protocol.ShortHash{}
 	switch {
-	case taken == books.ID && undone == none:
+	case (taken == books.ID || firstPart != none) && undone != books.ID: // Under version 2 it took no reference.
 		return true, nil
 	case ended != none:
 		return false, protocol.Errorf(protocol.AlreadyImported, "this very list has brought its balances already")
+	case m.isUnderVersion2():
+		return false, m.refuseSecondBooks(ctx, progressed)
 	}
 	switch err := m.refuseUnfinished(ctx); {
 	case err != nil || taken == none:
@@ -80,6 +86,40 @@ func (m Mover) Check(ctx context.Context, list MemberList, ref string, progresse
 	}
 	return false, protocol.Errorf(protocol.AlreadyImported, "another list has brought balances%s, and this one may bring the same again; "+
 		"only if it is from other books, none of whose members has moved in, give it a reference of its own (--ref NAME)", under)
+}
+
+const needVersion3 = "need version 3 of the rules; once every node is upgraded, the stewards order it with `tallyline rules change --to 3`"
+
+func (m Mover) isUnderVersion2() bool { return m.Client.Roster().Committee().Rules < 3 }
+
+// refuseSecondBooks stands in for the rule that version 2 lacks. Only the cooperative's statement shows that books have come.
+func (m Mover) refuseSecondBooks(ctx context.Context, progressed func()) error {
+	for _, err := range m.openingLines(ctx, progressed) {
+		return cmp.Or(err, protocol.Errorf(protocol.AlreadyImported, "another list has brought balances, and this one may bring the same again; "+
+			"if that import is not finished, run it again with the file that it began with; further books, and undoing an import, "+needVersion3))
+	}
+	return nil
+}
+
+// openingLines yields the opening balances in the cooperative's statement, oldest first.
+func (m Mover) openingLines(ctx context.Context, progressed func()) iter.Seq2[protocol.Line, error] {
+	return func(yield func(protocol.Line, error) bool) {
+		for q := (protocol.Query{Kind: protocol.QueryStatement, Account: protocol.Reserve, Limit: protocol.MaxPage}); ; progressed() {
+			view, err := m.Client.Reader(m.Key).Read(ctx, q)
+			if err != nil {
+				yield(protocol.Line{}, err)
+				return
+			}
+			for _, line := range view.Statement.Entries {
+				if line.Kind == protocol.MovedByOpening && !yield(line, nil) {
+					return
+				}
+			}
+			if q.Cursor = view.Statement.Next; len(q.Cursor) == 0 {
+				return
+			}
+		}
+	}
 }
 
 func (m Mover) refuseUnfinished(ctx context.Context) error {

@@ -189,7 +189,7 @@ func (orders Orders) belongTogether() bool {
 	all := func(kind protocol.ActionKind) bool {
 		return !slices.ContainsFunc(orders, func(o *protocol.Order) bool { return o.Action.Kind != kind })
 	}
-	return len(orders) == 1 || all(protocol.OpenAccounts) || all(protocol.MoveIn) || all(protocol.SetLimits)
+	return len(orders) == 1 || all(protocol.OpenAccounts) || all(protocol.MoveIn) || all(protocol.MoveInMore) || all(protocol.SetLimits)
 }
 
 // Check refuses orders that no node would read, that have a bad signature or reference, or that do not belong together.

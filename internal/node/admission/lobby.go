@@ -68,6 +68,7 @@ type Outlook struct {
 	Laden         bool
 	Idle          bool   // for some seconds nothing has had to wait, except in the lobby
 	Notices       []byte // see client.Advice
+	PlainNotices  []byte // likewise, for a wait that is plain
 }
 
 // A Guest is a caller that has proved one of an account's keys, and wants to wait.
@@ -99,7 +100,7 @@ func (l *Lobby) Enter(g *Guest, ripe bool) client.Advice {
 		l.tell(l.accounts[account][i], client.NoSeat)
 	}
 	if ripe && until == client.UntilNews {
-		return l.advice(client.ReadNow)
+		return l.advice(g, client.ReadNow)
 	} else if ripe {
 		until = client.UntilTurn
 	}
@@ -110,18 +111,18 @@ func (l *Lobby) Enter(g *Guest, ripe bool) client.Advice {
 	switch {
 	case l.isOpen(until) && g.line.Len() == 0:
 		l.woken.give(g.Query.Key)
-		return l.advice(client.ReadNow)
+		return l.advice(g, client.ReadNow)
 	case len(l.accounts[account]) >= accountSeats:
 	case g.Caller.Sit():
 		l.seat(g)
 		return client.Advice{}
 	case l.isDue(g) && (l.outlook.Idle || l.hasRoomBeside()):
 		l.seatless.give(g.Query.Key)
-		return l.advice(client.ReadNow)
+		return l.advice(g, client.ReadNow)
 	default:
 		l.fullAt = time.Now()
 	}
-	return l.sendAway(g.Wait.Until)
+	return l.sendAway(g)
 }
 
 func (l *Lobby) seat(g *Guest) {
@@ -146,9 +147,9 @@ func (l *Lobby) hasRoomBeside() bool {
 	return l.seatless.count() < seatlessWoken
 }
 
-func (l *Lobby) sendAway(until client.Until) client.Advice {
-	advice, gap, longest := l.advice(client.NoSeat), lateGap, client.LongestRushWait
-	if until != client.UntilCalm { // It will be back soon whatever it is told, so it must not make payees stay away for longer.
+func (l *Lobby) sendAway(g *Guest) client.Advice {
+	advice, gap, longest := l.advice(g, client.NoSeat), lateGap, client.LongestRushWait
+	if g.Wait.Until != client.UntilCalm { // It will be back soon whatever it is told, so it must not make payees stay away for longer.
 		advice.StayAway = turnReturn
 		return advice
 	} else if !l.outlook.Rush {
@@ -367,16 +368,18 @@ func (l *Lobby) tell(g *Guest, word client.Word) (heard bool) {
 	if l.accounts[account] = slices.DeleteFunc(l.accounts[account], func(other *Guest) bool { return other == g }); len(l.accounts[account]) == 0 {
 		delete(l.accounts, account)
 	}
-	return g.Caller.Tell(l.advice(word))
+	return g.Caller.Tell(l.advice(g, word))
 }
 
-func (l *Lobby) advice(word client.Word) client.Advice {
+func (l *Lobby) advice(g *Guest, word client.Word) client.Advice {
 	advice := client.Advice{Word: word}
 	if l.outlook.Rush {
 		advice.RushFor = max(time.Since(l.rushBegan), time.Millisecond)
 	}
 	if word != client.ReadNow {
-		advice.Notices = l.outlook.Notices
+		if advice.Notices = l.outlook.Notices; g.Wait.Plain {
+			advice.Notices = l.outlook.PlainNotices
+		}
 	}
 	return advice
 }

@@ -13,7 +13,9 @@ import (
 
 const (
 	// TopicNotice carries a node's own protocol.Notice, for as long as it keeps readers waiting.
-	TopicNotice peer.Topic = "notice"
+	TopicNotice peer.Topic = "load"
+	// TopicPlainNotice carries the same as version 2 had it, for the devices that can read no other.
+	TopicPlainNotice peer.Topic = "notice"
 
 	noticeEvery = 250 * time.Millisecond
 	// noticeLasts is how far from this node's time a peer's notice may be, to be passed on.
@@ -23,6 +25,8 @@ const (
 // A noticeBoard has the latest notice of each peer, and picks those that the node shows to devices.
 type noticeBoard struct {
 	service *Service
+	topic   peer.Topic
+	since   int // the version of the rules whose nodes all know the topic
 
 	// Only post uses these.
 	posted time.Time
@@ -39,9 +43,9 @@ type heardNotice struct {
 	signed func() bool
 }
 
-func (s *Service) openNoticeBoard() *noticeBoard {
-	b := &noticeBoard{service: s, heard: map[peer.ID]*heardNotice{}}
-	s.Mesh.Handle(TopicNotice, b.hear)
+func (s *Service) openNoticeBoard(topic peer.Topic, since int) *noticeBoard {
+	b := &noticeBoard{service: s, topic: topic, since: since, heard: map[peer.ID]*heardNotice{}}
+	s.Mesh.Handle(topic, b.hear)
 	return b
 }
 
@@ -59,7 +63,7 @@ func (b *noticeBoard) hear(from peer.ID, message []byte) {
 func (b *noticeBoard) post(own protocol.Notice) []byte {
 	s := b.service
 	session, err := s.Serving()
-	if err != nil || session.Committee().Rules < 2 { // A node of version 1 does not know the topic.
+	if err != nil || session.Committee().Rules < b.since {
 		return nil
 	}
 	if time.Since(b.posted) >= noticeEvery {
@@ -70,7 +74,7 @@ func (b *noticeBoard) post(own protocol.Notice) []byte {
 		own = own.Sign(s.Ledger, s.Home.Key)
 		message := protocol.Notices{own}.Encode()
 		for _, id := range others(session.Committee(), own.Key) {
-			s.Mesh.Send(id, TopicNotice, message)
+			s.Mesh.Send(id, b.topic, message)
 		}
 		b.posted, b.shown = time.Now(), b.pick(session.Committee(), own)
 	}

@@ -112,7 +112,7 @@ func (s *Service) KeepLobby(ctx context.Context, makeBlock func()) error {
 		news    errgroup.Group
 	)
 	news.Go(func() error { return s.spreadNews(ctx) })
-	board, lobby := s.openNoticeBoard(), s.Gate.Lobby
+	board, plainBoard, lobby := s.openNoticeBoard(TopicNotice, 3), s.openNoticeBoard(TopicPlainNotice, 2), s.Gate.Lobby
 	for range throttle.Every(ctx, lobbyEvery) {
 		s.Replica.Look(func(l *ledger.Ledger) {
 			if l.Height() != height {
@@ -126,7 +126,7 @@ func (s *Service) KeepLobby(ctx context.Context, makeBlock func()) error {
 		notice.Full, notice.Laden = outlook.Rush && lobby.Full(), outlook.Laden
 		// Being laden is not enough to give notice. A liar could then keep payees waiting long after a rush.
 		if notice.Busy = outlook.Crowded || lobby.Busy(); notice.Busy || outlook.Rush {
-			outlook.Notices = board.post(notice)
+			outlook.Notices, outlook.PlainNotices = board.post(notice), plainBoard.post(notice.Plain())
 		}
 		if lobby.Note(outlook); overdue && lobby.Seated() > 0 {
 			makeBlock()

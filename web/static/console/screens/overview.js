@@ -40,7 +40,7 @@ function attention(totals, papers) {
   const item = (address, picture, title) => row({ address, badge: icon(picture), title });
   const items = [
     waiting > 0 && item("orders", "pen", t.overview.ordersWaiting(count(waiting))),
-    totals.rows_awaited > 0 && item("import", "list", t.overview.movingIn),
+    (totals.rows_awaited > 0 || totals.moving_in > 0 && !totals.rows_to_settle) && item("import", "list", t.overview.movingIn),
     totals.barred > 0 && item("cheating", "shield", t.overview.barred(count(totals.barred))),
     reserveLimit(totals) === 0 && item("reserve", "clock", t.overview.noReserve),
     reserveLimit(totals) > 0 && totals.held - totals.advanced > totals.reserve_free && item("reserve", "clock", t.overview.reserveLow),
