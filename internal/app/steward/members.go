@@ -36,19 +36,12 @@ func ParseMembers(file []byte) (list MemberList, err error) {
 	if err != nil {
 		return list, err
 	}
-	var balances []int // which would be left out
-	if rows.Heading(balanceColumn.Name) == "" {
-		balances = balanceColumns(rows.Headings)
-	}
+	var given []table.Row
 	numbered := map[string]int{}
 	err = rows.Each(func(row table.Row) error {
-		for _, at := range balances {
-			if balance, err := protocol.ParseSignedAmount(row.Cells[at]); row.Cells[at] != "" && (err != nil || balance != 0) {
-				return fmt.Errorf("the column %q has %q, which may be a balance; call the column \"balance\" to bring it in, or remove it", rows.Headings[at], row.Cells[at])
-			}
-		}
+		given = append(given, row)
 		member, err := parseMember(row.Cell)
-		if number := protocol.MemberNoKey(member.MemberNo); numbered[number] > 0 {
+		if number := oldNumberKey(member.MemberNo); numbered[number] > 0 {
 			return fmt.Errorf("the member number %q is on line %d too", member.MemberNo, numbered[number])
 		} else if number != "" {
 			numbered[number] = row.Line
@@ -56,8 +49,12 @@ func ParseMembers(file []byte) (list MemberList, err error) {
 		list.Members, list.lines = append(list.Members, member), append(list.lines, row.Line)
 		return err
 	})
+	hasBalances := slices.ContainsFunc(given, func(row table.Row) bool { return row.Cell(balanceColumn.Name) != "" })
+	if err == nil && (!hasBalances || table.HasWord(rows.Heading(balanceColumn.Name), "opening")) {
+		err = refuseLeftOutBalances(rows, given)
+	}
 	if err == nil {
-		list.Unused, list.numbers, err = rows.Unused(), rows.Heading(numberColumn.Name), cmp.Or(list.refuseTotals(), list.checkBalances())
+		list.Unused, list.numbers, err = rows.Unused(), rows.Heading(numberColumn.Name), cmp.Or(refuseTotals(list.Members, given), list.checkBalances())
 	}
 	return list, err
 }
@@ -91,37 +88,6 @@ func (list MemberList) WithoutNumbers() MemberList {
 	return list
 }
 
-func balanceColumns(headings []string) (places []int) {
-	for at, heading := range headings {
-		if folded := protocol.Fold(heading); strings.Contains(folded, "balance") || hasWord(heading, "bal", "saldo", "solde") {
-			places = append(places, at)
-		}
-	}
-	return places
-}
-
-// refuseTotals finds a row that adds up the others. A member may be called Suma, or happen to have
-// the sum of two others' limits, so a row is a total only by its plain name, or by two signs together.
-func (list MemberList) refuseTotals() error {
-	var sum protocol.Amount
-	terms := 0
-	for i, member := range list.Members {
-		named := slices.Contains([]string{"total", "totals", "subtotal", "sub total", "grand total", "general total"}, protocol.NameKey(member.Name))
-		hinted := hasWord(member.Name, "total", "totals", "totales", "subtotal", "sum", "suma", "all") || i == len(list.Members)-1 && terms >= 3
-		if named || hinted && sum > 0 && member.Limit == sum {
-			return table.Refuse(list.lines[i], "%q, with %s, looks like a total of the rows above it; remove that row, or if it is a member, open that account by itself", member.Name, member.Limit)
-		}
-		if sum += member.Limit; member.Limit > 0 {
-			terms++
-		}
-	}
-	return nil
-}
-
-func hasWord(text string, words ...string) bool {
-	return slices.ContainsFunc(protocol.Words(text), func(word string) bool { return slices.Contains(words, word) })
-}
-
 func parseMember(cell func(column string) string) (member protocol.Opening, err error) {
 	if member.Name = cell("name"); member.Name == "" {
 		return member, errors.New("the name is empty")
@@ -138,9 +104,9 @@ func parseMember(cell func(column string) string) (member protocol.Opening, err 
 	if member.Balance, err = protocol.ParseSignedAmount(cmp.Or(cell(balanceColumn.Name), "0")); err != nil {
 		return member, fmt.Errorf("the balance %w", err)
 	}
-	if member.MemberNo = cell(numberColumn.Name); len(member.MemberNo) > protocol.MaxMemberNoBytes ||
-		protocol.CheckShortName(member.MemberNo) != nil || strings.ContainsRune(member.MemberNo, unicode.ReplacementChar) {
-		return member, fmt.Errorf("the member number %.40q is not plain text of up to %d bytes", member.MemberNo, protocol.MaxMemberNoBytes)
+	member.MemberNo = cell(numberColumn.Name)
+	if err := checkOldNumber(member.MemberNo); err != nil {
+		return member, err
 	}
 	if key := cell("recovery"); key != "" {
 		if err := member.Recovery.UnmarshalText([]byte(key)); err != nil {

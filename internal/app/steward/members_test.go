@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
@@ -37,6 +38,76 @@ func TestAnImportLosesNoBalanceAndOpensNoTotal(t *testing.T) {
 	require.Equal(t, []string{"member_no"}, fixture.Must(list.Under(1)).Unused)
 	_, err := fixture.Must(steward.ParseMembers([]byte("name,balance,limit\nUpper,5,0\nLower,-5,5"))).Under(1)
 	require.ErrorContains(t, err, "line 2: a balance needs version 2")
+}
+
+// wantLists takes an empty refusal to mean that the list is read.
+func wantLists(t *testing.T, refusals map[string]string) {
+	t.Helper()
+	for file, want := range refusals {
+		if _, err := steward.ParseMembers([]byte(file)); want == "" {
+			assert.NoError(t, err, file)
+		} else {
+			assert.ErrorContains(t, err, want, file)
+		}
+	}
+}
+
+func TestASubtotalOpensNoAccountWhereverItStands(t *testing.T) {
+	const four = "name;limit\nElm;100\nOak;200\nAsh;500\nYew;700\n"
+	wantLists(t, map[string]string{
+		four + "South Total;1200":                                                   "line 6",
+		four + "South Total;1250":                                                   "line 6",
+		four + "Total South;1200\nFir;5":                                            "line 6",
+		four + "Total South;700":                                                    "line 6",
+		four + "Zwischensumme Süd;1200":                                             "line 6",
+		four + "Sum of the south;1200":                                              "line 6",
+		four + "Total in the west;30\nFir;10\nBox;20":                               "line 6",
+		four + "\nFir;10\nBox;20\nBay;5\nWest;35":                                   "line 10",
+		"name;limit\nCooperative;800\nElm;100\nOak;200\nAsh;500":                    "line 2",
+		"name;limit\nElm;100\nOak;200\nNorth;300\nAsh;500\nYew;700\nSouth;1200":     "and so does line 7",
+		"name;limit;area\nElm;100;North\nAsh;500;South\nYew;700;South\nSouth;1200;": "line 5",
+		"member no;name;limit\n1;Elm;100\n2;Oak;200\n;North;300\n3;Ash;50":          "line 4",
+		"member no;name;limit\n1;Elm;50\n2;Oak;200\n3;Ash;70\nTotal;South;270":      "line 5",
+		four + "Mill;1200":                                                          "",
+		four + "Total Farm Supplies;700":                                            "",
+		four + "Limpieza Total;100":                                                 "",
+		four + "All Saints;1200":                                                    "",
+		"name;limit\nElm;100\nOak;100\nAsh;100\nMill;300\nYew;100":                  "",
+	})
+}
+
+func TestBalancesUnderOtherHeadingsAreNotLeftOut(t *testing.T) {
+	const left = "which may be a balance"
+	wantLists(t, map[string]string{
+		"name;limit;debit;credit\nElm;100;40;\nOak;100;;40":                                 `line 2: the column "debit" has "40"`,
+		"name;limit;balance;Owes (EUR)\nElm;100;;40\nOak;100;;":                             left,
+		"name;limit;Winien;Ma\nElm;100;40;-\nOak;100;0;40":                                  left,
+		"name;limit;Kontostand\nElm;100;-40 €\nOak;100;40 €":                                left,
+		"name;limit;\nElm;100;-40\nOak;100;40":                                              left,
+		"name;limit;Opening balance;Ending balance\nElm;100;-5;-9\nOak;100;5;9":             "line 2: the balance could be",
+		"name;limit;Balance;Closing balance\nElm;100;-5;-9\nOak;100;5;9":                    "line 2: the balance could be",
+		"name;limit;Opening balance;Now\nElm;100;-5;-9\nOak;100;5;9":                        left,
+		"name;limit;Opening balance;Debits;Credits\nElm;100;-5;4;1\nOak;100;5;1;4":          left,
+		"name;limit;Balance (Dr)\nElm;100;-5\nOak;100;5":                                    "line 1: the heading",
+		"name;Limit (EUR);Balance (USD)\nElm;100;-5\nOak;100;5":                             "different units",
+		"name;limit;Opening balance;debit;credit;Balance\nElm;100;0;4;;-4\nOak;100;0;;4;4":  "",
+		"name;limit;Previous balance;Closing balance\nElm;100;-5;-9\nOak;100;5;9":           "",
+		"name;limit;hectares;credit score;phone\nElm;100;12.50;700;+34 600\nOak;100;3;650;": "",
+	})
+}
+
+func TestAnOldNumberThatASpreadsheetRewroteIsRefused(t *testing.T) {
+	lists := map[string]string{
+		"member no;name;limit\n1234;Elm;5\n1,234;Oak;5": "is on line 2 too",
+		"name,limit,member no,note\nElm,1,250,17":       "could be one amount",
+	}
+	for _, number := range []string{"71.0", "71,00", "1,234.00", "4.40123E+11", "4,4e11", "1E+15", "3-Jan", "Mar-17", "#####", "#REF!"} {
+		lists["member no;name;limit\n"+number+";Elm;5"] = "line 2: a spreadsheet seems"
+	}
+	for _, number := range []string{"0071", "12.10", "12E3", "12.345.000", "3-17", "#17", "MAR-017"} {
+		lists["member no;name;limit\n"+number+";Elm;5"] = ""
+	}
+	wantLists(t, lists)
 }
 
 func TestAStewardSignsOnlyAllThePartsOfBalancesThatAddUp(t *testing.T) {

@@ -51,8 +51,7 @@ func (h *header) place(columns []Column) {
 	exact, loose := map[string][]int{}, map[string][]int{}
 	for i, heading := range h.Headings {
 		h.Headings[i] = strings.TrimSpace(heading)
-		withoutUnit, _, _ := strings.Cut(heading, "(")
-		whole, short := strings.Join(protocol.Words(heading), " "), strings.Join(protocol.Words(withoutUnit), " ")
+		whole, short := strings.Join(protocol.Words(heading), " "), nameIn(heading)
 		for _, c := range columns {
 			if whole == c.Name {
 				exact[c.Name] = append(exact[c.Name], i)
@@ -75,6 +74,17 @@ func (h *header) place(columns []Column) {
 	}
 }
 
+// nameIn returns the words of a heading, without what it has in brackets.
+func nameIn(heading string) string {
+	name, _, _ := strings.Cut(heading, "(")
+	return strings.Join(protocol.Words(name), " ")
+}
+
+// HasWord reports whether a text has any of some words, whatever its case and accents.
+func HasWord(text string, words ...string) bool {
+	return slices.ContainsFunc(protocol.Words(text), func(word string) bool { return slices.Contains(words, word) })
+}
+
 // missing names the needed columns that the header lacks.
 func (h *header) missing(columns []Column) (names []string) {
 	for _, c := range columns {
@@ -88,11 +98,23 @@ func (h *header) missing(columns []Column) (names []string) {
 // Heading returns what the file calls the Column with a name, or nothing if it lacks that column.
 func (t *Table) Heading(name string) string { return Row{Cells: t.Headings, table: t}.Cell(name) }
 
+// LeftOut returns the places of the file's columns that are not read.
+func (t *Table) LeftOut() (places []int) {
+	for at := range t.Headings {
+		if t.columnAt(at).Name == "" {
+			places = append(places, at)
+		}
+	}
+	return places
+}
+
 // Unused returns the headings that name none of the columns.
 func (t *Table) Unused() []string {
-	unused := slices.Clone(t.Headings)
-	for _, at := range t.places {
-		unused[at] = ""
+	unused := []string{}
+	for _, at := range t.LeftOut() {
+		if t.Headings[at] != "" {
+			unused = append(unused, t.Headings[at])
+		}
 	}
-	return slices.DeleteFunc(unused, func(heading string) bool { return heading == "" })
+	return unused
 }

@@ -2,6 +2,7 @@
 package table
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -41,7 +42,9 @@ type Table struct {
 type Row struct {
 	Line  int
 	Cells []string // one for each heading
-	table *Table
+	// AfterGap says that an empty line, or the headings again, stand just above it.
+	AfterGap bool
+	table    *Table
 }
 
 // Cell returns the row's value in the Column with a name, or nothing if the table lacks that column.
@@ -72,6 +75,9 @@ func Open(file []byte, columns ...Column) (*Table, error) {
 			if h.twice != "" {
 				return nil, Refuse(line, "two columns are called %s; rename one", h.twice)
 			}
+			if err := cmp.Or(t.checkJoined(h.Headings, rest[:h.size], 0), t.checkUnits()); err != nil {
+				return nil, Refuse(line, "%v", err)
+			}
 			return t, t.checkTitle(text[:start])
 		}
 		if len(h.places) > len(nearest.places) {
@@ -87,41 +93,53 @@ func Open(file []byte, columns ...Column) (*Table, error) {
 }
 
 // checkTitle refuses a row that is above the headings, as after sorting a whole sheet. It would be left out without a word.
+// It also refuses a title that gives the amounts another scale.
 func (t *Table) checkTitle(title string) error {
 	for i, line := range strings.Split(title, "\n") {
 		cells, _ := newReader(line, t.separator).Read()
-		lacks := func(c Column) bool {
-			at := t.places[c.Name]
-			return c.Needed && (at >= len(cells) || strings.TrimSpace(cells[at]) == "" || c.Amount && !isAmount(cells[at]))
-		}
-		if !slices.ContainsFunc(t.columns, lacks) {
+		if t.fills(cells) {
 			return Refuse(i+1, "it looks like a row, but the headings are below it, on line %d; move them up, or remove this line", t.line)
+		} else if namesScale(line) {
+			return Refuse(i+1, "%.60q may change what the numbers below it mean; write them as plain amounts like 12.50, and remove this line", line)
 		}
 	}
 	return nil
 }
 
+// A rowCheck says why a row of full width cannot be read with certainty.
+type rowCheck func(cells []string) error
+
 // Each calls take for every row that has something in it. An error of take's comes back with the line's number.
 func (t *Table) Each(take func(Row) error) error {
+	checks, gap := slices.Concat([]rowCheck{t.checkDittos}, t.unitChecks(), t.rivalChecks()), false
 	for rows, found := newReader(t.body, t.separator), false; ; {
 		start := rows.InputOffset()
 		cells, err := rows.Read()
 		if garbled, is := errors.AsType[*csv.ParseError](err); is {
-			return Refuse(t.above+garbled.StartLine, "a quotation mark is out of place; put the whole cell between quotation marks, and double those inside it")
+			return Refuse(t.above+garbled.StartLine, "a quotation mark is out of place; write out what a ditto mark stands for, or put the whole cell between quotation marks, and double those inside it")
 		} else if err == io.EOF && !found {
 			return protocol.Errorf(BadCSV, "it has no rows below its headings")
 		} else if err != nil {
 			return nil
 		}
+		line, _ := rows.FieldPos(0)
+		typed := t.body[start:rows.InputOffset()]
+		if err := t.checkJoined(cells, typed, 1); err != nil {
+			return Refuse(t.above+line, "%v", err)
+		}
 		for i := range cells {
 			cells[i] = strings.TrimSpace(cells[i])
 		}
 		if isBlank(cells) || slices.Equal(cells, t.Headings) { // sheets that are joined repeat their headings
+			gap = true
 			continue
 		}
-		line, _ := rows.FieldPos(0)
-		if found, err = true, t.checkPlaces(cells, t.body[start:rows.InputOffset()]); err == nil {
-			err = take(Row{t.above + line, cells, t})
+		found, err = true, t.checkPlaces(cells, typed)
+		for i := 0; err == nil && i < len(checks); i++ {
+			err = checks[i](cells)
+		}
+		if err == nil {
+			err, gap = take(Row{t.above + line, cells[:len(t.Headings)], gap || typed[0] == '\n', t}), false
 		}
 		if err != nil {
 			return Refuse(t.above+line, "%v", err)

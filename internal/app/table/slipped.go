@@ -18,10 +18,10 @@ const (
 	AnyNumbers
 )
 
-// These match what goes before and after a comma in an amount, whether it marks thousands or decimals. The second may end in a unit.
+// These match what goes before and after a comma in an amount, whether it marks thousands or decimals. Each captures what may be a unit.
 var (
-	beforeComma = regexp.MustCompile(`^[-+\x{2212}]?\d[\d '\x{2019}\x{a0}\x{202f}]*$`)
-	afterComma  = regexp.MustCompile(`^(([1-9]|\d{2,3})( ?\p{Sc})?|\d{3}\.(\d\d?)?(\D.*)?)$`)
+	beforeComma = regexp.MustCompile(`^[-+(\x{2212}]?([\pL\p{Sc}]*)\.?[ \x{a0}]?-?\d(?:[\d '\x{2019}\x{a0}\x{2009}\x{202f}]|\.\d{3})*$`)
+	afterComma  = regexp.MustCompile(`^(?:(?:[1-9]|\d{2,3})[ \x{a0}]?([\pL\p{Sc}]*)[-.)/=]*|\d{3}\.\d*(?:\D.*)?)$`)
 	// Nobody groups the digits of one amount as in 0,500 or 2027,500.
 	misgrouped = regexp.MustCompile(`^-?(0|\d{4,}),\d{3}`)
 )
@@ -49,11 +49,13 @@ func (t *Table) findCut(cells []string, typed string) int {
 	}
 	for at := range min(len(t.Headings), len(cells)-1) {
 		head, tail, own, next := cells[at], cells[at+1], t.columnAt(at), t.columnAt(at+1)
-		if own.Name != "" && !own.Amount || !beforeComma.MatchString(head) || !afterComma.MatchString(tail) || !areUnquoted(head, tail, typed) {
+		if own.Name != "" && !own.Amount || !isPart(beforeComma, head) || !isPart(afterComma, tail) || !areUnquoted(head, tail, typed) {
 			continue
 		}
 		switch {
 		case own.Amount && (len(cells) > len(t.Headings) || next.cannotHold(tail)):
+			return at
+		case own.Needed && !next.Amount && next.Expects == WholeNumbers && len(head) == 1 && head != "0" && len(tail) == 3: // nobody has a limit of 1.00
 			return at
 		case misgrouped.MatchString(head + "," + tail), next.Expects == AnyNumbers, next.Expects == WholeNumbers && !strings.Contains(tail, "."):
 		case own.Amount && !next.Amount, t.amountsFitOneOn(cells, at):
@@ -61,6 +63,12 @@ func (t *Table) findCut(cells []string, typed string) int {
 		}
 	}
 	return -1
+}
+
+// isPart reports whether a cell could be one side of an amount, with no word beside it but a currency.
+func isPart(side *regexp.Regexp, cell string) bool {
+	found := side.FindStringSubmatch(cell)
+	return found != nil && (found[1] == "" || IsCurrency(found[1]))
 }
 
 // cannotHold reports whether a number has zeros in front that only the end of an amount would have, as in 1,000.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
@@ -48,6 +49,11 @@ func TestAFileAsItIsReallySavedReadsLikeACleanOne(t *testing.T) {
 		"numbers beside":    "name,limit,plot\nViña,1250.50,250\nMill,\"7\",50\n",
 		"numbers before":    "name,hours,limit,note\nViña,40,1250.50,\nMill,40,7,paid\n",
 		"no thousands":      "name,year,gross,limit,tax\nViña,2027,900.00,1250.50,9\nMill,0,500.00,7,0\n",
+		"an address":        "name,limit,address\nViña,1250.50,\"12, High St,\nNorthby, AB1 2CD\n\"\nMill,7,\"\"\"\"\n",
+		"a currency":        "name,Limit (in EUR),currency\nViña,1250.50,EUR\nMill,7,eur\n",
+		"a sign":            "Name (in full),Limit (£),unit\nViña,1250.50,dairy\nMill,7,shop\n",
+		"an older limit":    "name,old limit,credit limit\nViña,5.00,1250.50\nMill,5.00,7\n",
+		"a count beside":    "name,limit,note\nViña,1250.50,\nMill,7,50 eggs\n",
 		"two sheets":        "name,limit\nViña,1250.50\nname,limit\nMill,7\n",
 	} {
 		rows, err := read(file)
@@ -80,6 +86,56 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		fixture.WantCode(t, err, table.BadCSV)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func wantRefusals(t *testing.T, files map[string]string) {
+	t.Helper()
+	for file, want := range files {
+		_, err := read(file)
+		assert.ErrorContains(t, err, want, file)
+	}
+}
+
+func TestNoDittoMarkJoinsRowsOrBecomesAValue(t *testing.T) {
+	const joins = ": a quotation mark joins it"
+	wantRefusals(t, map[string]string{
+		"name,limit,village\nElm,1,North\nOak,2,\"\nAsh,4,\"":      "line 3" + joins,
+		"team;name;limit\n\";Oak;2\n\";Ash;4":                      "line 2" + joins,
+		"name\tlimit\tnote\nOak\t2\t\"\nAsh\t$4\t\"":               "line 2" + joins,
+		"name,limit,note\nOak,2,\"big\nElm,3,\nAsh,4,pipe of 12\"": "line 2" + joins,
+		"name,note,limit\nOak,\"big,2\nAsh,12\",4":                 "line 2" + joins,
+		"name,limit\n\"Oak,2\nAsh\",4":                             "line 2" + joins,
+		"name,limit,\"note\nOak,2,x\"\nAsh,4,":                     "line 1" + joins,
+		"name,limit\nOak,2\n\"\"\"\",4":                            `line 3: the column "name" has a ditto mark`,
+		"name,limit\nOak,2\n〃,4":                                   "ditto mark",
+		"name,limit\nOak,2\n-”-,4":                                 "ditto mark",
+		"name,limit\nOak,2\nDitto,4":                               "ditto mark",
+	})
+}
+
+func TestAmountsAreReadOnlyAsWholeUnitsOfOneCurrency(t *testing.T) {
+	files := map[string]string{
+		"All figures in thousands\nname,limit\nOak,2": "line 1",
+		"name;limit;cents\nOak;2;50":                  "a part of each amount",
+		"name,limit,unit\nOak,200,cents":              `line 2: its unit is "cents"`,
+		"name,limit,currency\nOak,2,EUR\nAsh,2,USD":   `line 3: its unit is "USD"`,
+		"name,limit,note\nOak,12,50 EUR":              "could be one amount",
+		"name,limit,note\nOak,1.250.000,50":           "could be one amount",
+		"name,limit,note\nOak,1,250/-":                "could be one amount",
+		"name,gross,limit,note\nOak,$1,250.00,900.00": "could be one amount",
+	}
+	for _, unit := range []string{"(cents)", "(¢)", "(p)", "(GBp)", "('000)", "(k€)", "(EUR x 100)", "(EUR) in cents", "(HRS)", "(%)", "%", "(Dr)", "(-)"} {
+		files["name,Limit "+unit+"\nOak,2"] = "line 1: the heading"
+	}
+	wantRefusals(t, files)
+}
+
+func TestOfTwoColumnsThatCouldBeMeantNeitherIsGuessed(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"name;limit;New limit\nElm;5;5\nOak;2;3": `line 3: the limit could be "2" under "limit", or "3" under "New limit"`,
+		"name;limit;Limit (revised)\nOak;2;3":    "line 2: the limit could be",
+		"name;credit limit;limit 2027\nOak;2;3":  "line 2: the limit could be",
+	})
 }
 
 func TestASpreadsheetReadsEachCellAsItWasMeant(t *testing.T) {
