@@ -45,9 +45,13 @@ type Extract struct {
 	After Bookmark
 }
 
-// Extract yields the lines of an extract, fetching pages as they are needed.
+// Extract yields the lines of an extract, fetching pages as they are needed. If its period has only just ended, it first waits as AwaitClose does.
 func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line, error] {
 	return func(yield func(protocol.Line, error) bool) {
+		if err := r.client.AwaitClose(ctx, x.Until); err != nil {
+			yield(protocol.Line{}, err)
+			return
+		}
 		height, err := r.recent(ctx)
 		roster, start, count := r.client.Roster(), x.After, 0
 		if err == nil {

@@ -46,3 +46,26 @@ func TestExtractsOfAdjoiningPeriodsHaveEachLineOnce(t *testing.T) {
 	_, _, err := read(&all)
 	require.Equal(t, BadCursor, protocol.CodeOf(err), "lines before the cursor may be lost")
 }
+
+func TestAnExtractOfAPeriodThatHasEndedWaitsUntilTheLedgerHasClosedIt(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		account, _ := n.Open(100)
+		end := n.Now().Add(10 * time.Second)
+		time.Sleep(time.Until(end) + time.Second)
+		count := func() (lines int, _ error) {
+			for _, err := range n.client().Reader(n.Stewards[0]).Extract(t.Context(), &Extract{Account: account, Until: protocol.TimeOf(end)}) {
+				if err != nil {
+					return 0, err
+				}
+				lines++
+			}
+			return lines, nil
+		}
+		_, err := count()
+		fixture.WantCode(t, err, protocol.Unavailable)
+
+		time.AfterFunc(20*time.Second, func() { n.Order(protocol.Action{Kind: protocol.ChargeDues, Amount: 1}) })
+		time.AfterFunc(50*time.Second, func() { n.Pass(30 * time.Second) })
+		require.Equal(t, 1, fixture.Must(count()), "the line that was dated back")
+	})
+}

@@ -41,6 +41,9 @@ refuses it unless its own sums agree. It carries the committee's signatures, whi
   hledger -f books.journal balance`,
 		Args: cobra.ExactArgs(1),
 	}, byStewards, func(s *session, args []string) (cli.Result, error) {
+		if err := s.AwaitClose(s.ctx, days.Until); err != nil {
+			return nil, err
+		}
 		var books export.Books
 		progress := cli.NewProgress()
 		defer progress.End()

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -14,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/export"
+	sheet "ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -27,7 +27,8 @@ It is believed only if more nodes sign it than could be lying. The recovery key,
 bookkeeper's or a steward's can read it too. A till for staff reads only sales and their refunds.
 
 --from and --to go by the day on which each line was confirmed, in your time zone, so the
-statement of a day that has ended never changes. With --json it also gives a cursor.
+statement of a day that has ended never changes. Just after midnight it may wait a minute
+for the committee to close the day. With --json it also gives a cursor.
 Give that as --after next time, and you get each line exactly once.`,
 		Example: `  tallyline statement --device phone --newest --limit 20
   tallyline statement --device phone --csv > history.csv
@@ -72,15 +73,11 @@ Give that as --after next time, and you get each line exactly once.`,
 	})
 }
 
-// dayFlag reads a date, and sets a time to the local midnight some days after that day begins.
+// dayFlag reads a date, and sets a time to the start of the local day that is some days after it.
 func dayFlag(t *protocol.Time, days int) func(string) error {
-	return func(text string) error {
-		day, err := time.ParseInLocation(time.DateOnly, text, time.Local)
-		if err != nil {
-			return errors.New("write a date like 2027-01-31")
-		}
-		*t = max(1, protocol.TimeOf(day.AddDate(0, 0, days)))
-		return nil
+	return func(text string) (err error) {
+		*t, err = sheet.DayStart(text, days)
+		return err
 	}
 }
 

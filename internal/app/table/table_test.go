@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	_ "time/tzdata"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,7 @@ func TestAFileAsItIsReallySavedReadsLikeACleanOne(t *testing.T) {
 		"no thousands":      "name,year,gross,limit,tax\nViña,2027,900.00,1250.50,9\nMill,0,500.00,7,0\n",
 		"an address":        "name,limit,address\nViña,1250.50,\"12, High St,\nNorthby, AB1 2CD\n\"\nMill,7,\"\"\"\"\n",
 		"a currency":        "name,Limit (in EUR),currency\nViña,1250.50,EUR\nMill,7,eur\n",
+		"a date":            "name,Limit (EUR as of 31 Dec 2026)\nViña,1250.50\nMill,7\n",
 		"a sign":            "Name (in full),Limit (£),unit\nViña,1250.50,dairy\nMill,7,shop\n",
 		"an older limit":    "name,old limit,credit limit\nViña,5.00,1250.50\nMill,5.00,7\n",
 		"a count beside":    "name,limit,note\nViña,1250.50,\nMill,7,50 eggs\n",
@@ -136,6 +138,20 @@ func TestOfTwoColumnsThatCouldBeMeantNeitherIsGuessed(t *testing.T) {
 		"name;limit;Limit (revised)\nOak;2;3":    "line 2: the limit could be",
 		"name;credit limit;limit 2027\nOak;2;3":  "line 2: the limit could be",
 	})
+}
+
+func TestEachDayEndsWhereTheNextBeginsInEveryZone(t *testing.T) {
+	defer func(zone *time.Location) { time.Local = zone }(time.Local)
+	for _, zone := range []string{"America/Santiago", "America/Havana", "Africa/Cairo", "Asia/Beirut", "Atlantic/Azores", "Australia/Lord_Howe", "Pacific/Kiritimati", "UTC"} {
+		time.Local = fixture.Must(time.LoadLocation(zone))
+		for day := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC); day.Year() == 2027; day = day.AddDate(0, 0, 1) {
+			date, next := day.Format(time.DateOnly), day.AddDate(0, 0, 1).Format(time.DateOnly)
+			end := fixture.Must(table.DayStart(date, 1))
+			require.Equal(t, fixture.Must(table.DayStart(next, 0)), end, "%s in %s", date, zone)
+			require.Equal(t, date, (end - 1).Std().Local().Format(time.DateOnly), zone)
+			require.Equal(t, next, end.Std().Local().Format(time.DateOnly), zone)
+		}
+	}
 }
 
 func TestASpreadsheetReadsEachCellAsItWasMeant(t *testing.T) {

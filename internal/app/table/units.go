@@ -2,11 +2,10 @@ package table
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
-
-	"golang.org/x/text/currency"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -16,14 +15,25 @@ import (
 
 // These lists hold words as protocol.Words gives them.
 var (
-	plainWords    = strings.Fields("in en unit units unidades credits creditos optional required net neto new to pay")
+	plainWords    = strings.Fields("in en unit units unidades credits creditos optional required net neto new to pay as at of on for")
 	currencyNames = strings.Fields("euro euros dollar dollars dolares pound pounds peso pesos franc francs rupee rupees shilling shillings soles reais rand naira kr rs ksh")
 	scaleWords    = strings.Fields("cent cents centavos centimos centimes pence pennies paise thousands millions millones milliers tausend lakhs 000s")
 )
 
+// currencyCodes are those of ISO 4217, less the few that are plain words. x/text has them too, but would add 300 kB to every wallet.
+var currencyCodes = strings.Fields(`AED AFN AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL BSD BTN BWP BYN BZD CAD CDF CHF
+	CLP CNY COP CRC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HTG HUF IDR ILS INR IQD IRR ISK
+	JMD JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN MYR MZN NAD NGN NIO
+	NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SOS SRD SSP STN SYP SZL THB TJS TMT TND TRY
+	TTD TWD TZS UAH UGX USD UYU UZS VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG`)
+
+// period matches a date, a month, a week or a year, which says when an amount holds and not what it means.
+var period = regexp.MustCompile(`(?i)\b(\d{1,4}[-/.]\d\d?[-/.]\d{1,4}|(week|wk|w) ?\d\d?|20\d\d|(\d\d?(st|nd|rd|th)? )?` +
+	`(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)( \d\d?)?)\b`)
+
 // IsCurrency reports whether a word is the name, code or sign of a whole unit of money.
 func IsCurrency(word string) bool {
-	if _, err := currency.ParseISO(word); err == nil {
+	if slices.Contains(currencyCodes, strings.ToUpper(word)) {
 		return word[1:] == strings.ToUpper(word[1:]) || word[1:] == strings.ToLower(word[1:]) // GBp is pence
 	}
 	signs := []rune(word)
@@ -34,7 +44,7 @@ func IsCurrency(word string) bool {
 // unitOf returns the currency that a heading has in brackets, if any, and whether all that it has there is understood.
 func unitOf(heading string) (unit string, understood bool) {
 	_, note, _ := strings.Cut(strings.ReplaceAll(heading, "（", "("), "(")
-	for _, word := range strings.FieldsFunc(note, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("()）,.:*", r) }) {
+	for _, word := range strings.FieldsFunc(period.ReplaceAllString(note, " "), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("()）,.:*", r) }) {
 		if IsCurrency(word) {
 			unit = protocol.Fold(word)
 		} else if !slices.Contains(plainWords, protocol.Fold(word)) {

@@ -6,6 +6,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/export"
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -26,15 +27,25 @@ func (c *Console) signInBookkeeper(ctx context.Context, b keyfile.Bookkeeper) (S
 	return Session{Ledger: c.client.Roster().Charter.Name, Steward: account.Name, Books: b.Account}, nil
 }
 
-// A Period is a part of one account's history, as in client.Extract.
+// A Period is a part of one account's history. Its days are the browser's own.
 type Period struct {
-	Account     protocol.AccountID
-	From, Until protocol.Time
+	Account protocol.AccountID
+	Dates
 }
 
 // StatementCSV returns the lines of a period as the text of a file.
-func (s Steward) StatementCSV(ctx context.Context, p Period) (string, error) {
+func (s Steward) StatementCSV(ctx context.Context, p Period) (_ string, err error) {
+	part := client.Extract{Account: p.Account}
+	if p.From != "" {
+		part.From, err = table.DayStart(p.From, 0)
+	}
+	if p.To != "" && err == nil {
+		part.Until, err = table.DayStart(p.To, 1)
+	}
+	if err != nil {
+		return "", err
+	}
 	var text strings.Builder
-	err := export.WriteCSV(&text, p.Account, s.reader().Extract(ctx, &client.Extract{Account: p.Account, From: p.From, Until: p.Until}))
+	err = export.WriteCSV(&text, p.Account, s.reader().Extract(ctx, &part))
 	return text.String(), err
 }

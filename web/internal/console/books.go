@@ -26,6 +26,9 @@ type Dates struct{ From, To string }
 // Books returns some days of the ledger as a signed hledger journal.
 func (s Steward) Books(ctx context.Context, dates Dates) (string, error) {
 	days, err := protocol.ParseDays(dates.From, dates.To)
+	if err == nil {
+		err = s.client.AwaitClose(ctx, days.Until)
+	}
 	if err != nil {
 		return "", err
 	}

@@ -8,22 +8,12 @@ import { statement, tiles } from "../parts.js";
 import { session } from "../shell.js";
 import { t } from "../strings.js";
 
-/**
- * The local midnight some days after a date begins, or 0 for no date.
- * @param {string} date like 2027-01-31
- * @param {number} days
- */
-function midnight(date, days) {
-  const day = new Date(`${date}T00:00`);
-  return date ? Math.max(1, day.setDate(day.getDate() + days)) : 0;
-}
-
 /** @param {string} account */
 export function statementForm(account) {
   /** @param {{from: string, to: string}} dates */
   async function submit({ from, to }) {
     if (from && to && to < from) throw { code: "bad_period" };
-    const text = await call("statementCSV", { account, from: midnight(from, 0), until: midnight(to, 1) });
+    const text = await call("statementCSV", { account, from, to });
     download(`${["statement", account, from, to].filter(Boolean).join("-")}.csv`, "text/csv", text);
   }
   const fields = [field("from", t.books.from, { type: "date" }), field("to", t.books.to, { type: "date", hint: t.books.dates })];
