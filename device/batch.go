@@ -37,24 +37,12 @@ func (d *Device) PayBatch(name string, bills []Bill) (Batch, error) {
 		return Batch{}, protocol.Errorf(protocol.Malformed, "a batch needs a name")
 	}
 	return get(d, func() (Batch, error) {
-		b, digest, err := d.draftBatch(bills)
+		b, a, err := d.checkBatch(name, bills)
 		if err != nil {
 			return b, err
-		}
-		a, err := d.named(Name{Text: name})
-		switch {
-		case err != nil:
-			return b, err
-		case a != nil && a.digest != string(digest[:]):
-			return b, protocol.Errorf(NameUsed, "nothing was paid now: other payments were made under that name, for %s in all, from entry %d on; "+
-				"put only what they left unpaid in a batch with a new name", a.Amount, a.Seq)
-		case a != nil:
-			b.Repeated = time.Unix(a.Time, 0).UTC()
-		default:
-			a = &answer{answerHeader{Seq: d.log.end.Seq + 1, Amount: b.Total, Time: d.Clock.entryTime()}, "", string(digest[:])}
-			if err := d.writeAll(b, a.Time); err != nil {
-				return b, err
-			}
+		} else if b.Repeated.IsZero() {
+			a.Time = d.Clock.entryTime()
+			d.writeAll(b, a.Time)
 			d.keepAnswer(Name{Text: name}, a)
 		}
 		for i, p := range b.Payments {
@@ -66,13 +54,33 @@ func (d *Device) PayBatch(name string, bills []Bill) (Batch, error) {
 	})
 }
 
-// CheckBatch refuses all that PayBatch would refuse in the bills themselves. It pays nothing.
-func (d *Device) CheckBatch(bills []Bill) (Batch, error) {
+// CheckBatch refuses all that PayBatch would refuse, and pays nothing. The name may be empty.
+func (d *Device) CheckBatch(name string, bills []Bill) (Batch, error) {
 	return get(d, func() (Batch, error) {
-		b, _, err := d.draftBatch(bills)
-		b.Remaining = d.remaining()
+		b, _, err := d.checkBatch(name, bills)
 		return b, err
 	})
+}
+
+// checkBatch also returns the answer that is kept under the name, or else the one to keep, without its time.
+func (d *Device) checkBatch(name string, bills []Bill) (Batch, *answer, error) {
+	b, digest, err := d.draftBatch(bills)
+	var a *answer
+	if b.Remaining = d.remaining(); err == nil && name != "" {
+		a, err = d.named(Name{Text: name})
+	}
+	switch {
+	case err != nil:
+	case a != nil && a.digest != string(digest[:]):
+		err = protocol.Errorf(NameUsed, "nothing was paid now: other payments were made under that name, for %s in all, from entry %d on; "+
+			"put only what they left unpaid in a batch with a new name", a.Amount, a.Seq)
+	case a != nil:
+		b.Repeated = time.Unix(a.Time, 0).UTC()
+	default:
+		a = &answer{answerHeader{Seq: d.log.end.Seq + 1, Amount: b.Total}, "", string(digest[:])}
+		_, err = d.approve(Bill{}, protocol.Entry{Amount: b.Total})
+	}
+	return b, a, err
 }
 
 func (d *Device) draftBatch(bills []Bill) (b Batch, digest protocol.Hash, _ error) {
@@ -95,11 +103,8 @@ func (d *Device) draftBatch(bills []Bill) (b Batch, digest protocol.Hash, _ erro
 	return b, digest, nil
 }
 
-// writeAll adds a batch to the log, if the grant covers it.
-func (d *Device) writeAll(b Batch, date int64) error {
-	if _, err := d.approve(Bill{}, protocol.Entry{Amount: b.Total}); err != nil {
-		return err
-	}
+// writeAll adds a batch to the log.
+func (d *Device) writeAll(b Batch, date int64) {
 	granted := d.grantedAt(new(protocol.Entry))
 	for _, p := range b.Payments {
 		if p.Time = date; sales.NamedIn(&p.Entry) == 0 { // so that Receipt can make one later
@@ -107,5 +112,4 @@ func (d *Device) writeAll(b Batch, date int64) error {
 		}
 		d.write(p.Entry)
 	}
-	return nil
 }

@@ -25,10 +25,17 @@ func TestABatchIsCheckedWholeAndPaidOnce(t *testing.T) {
 	w.refused("usage", pay+" %s 5", ana)
 	w.says(w.refused("over_grant", pay).Message, "1270.50", "--fetch")
 	w.says(w.text(pay+" --preview --fetch"), "1250.50", "Nothing was paid", "Name")
+	w.refused("over_grant", pay+" --preview")
+	w.says(w.text("pay --device office --batch wages.csv --preview"), "1250.50", "needs --fetch")
+	w.write("vast.csv", "account,amount\n"+ana+",9000000.00\n")
+	w.refused("over_grant", "pay --device office --batch vast.csv --preview")
+	w.refused("over_grant", "pay --device office --batch vast.csv --preview --id vast --fetch")
 	w.equal("what was paid so far", w.do("sync --device office").Confirmed, 0)
 
 	w.says(w.text(pay+" --fetch --timeout 1m"), "Paid 1270.50 in 2 payments")
 	w.says(w.text(pay), "Nothing more was paid")
+	w.says(w.text(pay+" --preview"), "would pay nothing")
+	w.refused("name_used", "pay --device office --batch vast.csv --id w03 --preview")
 	w.says(w.text("pay --device office --batch wages.csv --id W03 --fetch"), "Nothing more was paid")
 	w.refused("usage", pay+"\u200b") // which would pass for the same name, and pay again
 	w.write("wages.csv", wages+"Cy;"+ben+";5;")

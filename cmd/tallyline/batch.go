@@ -99,14 +99,15 @@ func (p *payer) payBatch(d *device.Device, path string, preview bool) (cli.Resul
 		bills[i] = device.Bill{To: row.To, Amount: row.Amount, Ref: row.Ref}
 	}
 	var saved member.Batch
-	if b.Total, b.Preview = member.TotalOf(bills), preview; preview {
-		saved.Batch, err = d.CheckBatch(bills)
-	} else {
-		err = p.withCredit(d, b.Total, &saved.Remaining, func(s *session) (fetched bool, err error) {
-			saved, err = member.Account{Device: d}.PayBatch(s.ctx, s.Client, p.id, bills)
-			return saved.Fetched, err
-		})
-	}
+	b.Total, b.Preview = member.TotalOf(bills), preview
+	err = p.withCredit(d, b.Total, &saved.Remaining, func(s *session) (fetched bool, err error) {
+		if preview {
+			saved.Batch, err = p.previewBatch(s, bills)
+			return false, err
+		}
+		saved, err = member.Account{Device: d}.PayBatch(s.ctx, s.Client, p.id, bills)
+		return saved.Fetched, err
+	})
 	if bad, is := errors.AsType[*device.BadRow](err); is {
 		return nil, fmt.Errorf("nothing was paid: %s: %w", path, sheet.Refuse(b.Payments[bad.Index].Line, "%v", bad.Cause))
 	} else if client.DoesNotFit(err) {
@@ -121,9 +122,42 @@ func (p *payer) payBatch(d *device.Device, path string, preview bool) (cli.Resul
 	return b, nil
 }
 
+// previewBatch refuses what paying would. It asks for no credit, and so judges from the account whether --fetch could get
+// enough. A preview with no --id does not say how it will be paid, so it allows for --fetch too.
+func (p *payer) previewBatch(s *session, bills []device.Bill) (device.Batch, error) {
+	b, refusal := s.device.CheckBatch(p.id, bills)
+	if !client.DoesNotFit(refusal) || !p.fetch && p.id != "" {
+		return b, refusal
+	} else if p.fetch {
+		if _, err := s.readAccount(); err != nil {
+			return b, refusal // as in paying, when no node answers
+		}
+	}
+	status, err := s.device.Status()
+	if err != nil {
+		return b, err
+	}
+	heard, err := s.device.LastHeard()
+	if b.Remaining = status.Remaining; err != nil || heard.Account == nil || canFetch(status, heard.Account, member.TotalOf(bills)) {
+		return b, err
+	}
+	return b, refusal
+}
+
+func canFetch(status device.Status, account *protocol.AccountView, total protocol.Amount) bool {
+	self, _ := client.DeviceIn(account, status.Device)
+	own := status.Remaining
+	if status.Expired {
+		own = self.Escrow // a sync renews what it has not spent
+	}
+	return !account.Paused && !account.Suspended && !self.ReceiveOnly && total <= min(self.Cap, own+client.GapOf(status, account, total, time.Now()).Free)
+}
+
 func (b batch) Text(w io.Writer) {
 	count, first, last := counted(len(b.Payments), "payment"), b.Payments[0].Seq, b.Payments[len(b.Payments)-1].Seq
 	switch {
+	case b.Preview && !b.Repeated.IsZero():
+		fmt.Fprintf(w, "This batch was paid at %s: %s for %s in all. Paying it again would pay nothing.\n", when(b.Repeated), count, b.Total)
 	case b.Preview:
 		table(w, func(row row) {
 			row("LINE", "ACCOUNT", "    AMOUNT", "REFERENCE")
@@ -132,6 +166,9 @@ func (b batch) Text(w io.Writer) {
 			}
 		})
 		fmt.Fprintf(w, "That is %s, for %s in all. This device can pay %s. Nothing was paid.\n", count, b.Total, b.Remaining)
+		if b.Total > b.Remaining {
+			fmt.Fprintln(w, "Paying it needs --fetch, to get the rest of the credit from the account.")
+		}
 	case !b.Repeated.IsZero():
 		fmt.Fprintf(w, "This batch was paid at %s: %s for %s in all, as entries %d to %d. Nothing more was paid now.\n", when(b.Repeated), count, b.Total, first, last)
 	default:
