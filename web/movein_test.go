@@ -36,6 +36,11 @@ func TestLong_ACooperativeMovesInThroughTheConsole(t *testing.T) {
 	invitations := office.save("Save the invitations")
 	require.Contains(t, invitations, ",A17,120.00")
 
+	office.Press("Members", "Import members")
+	office.give(members)
+	office.See("nothing more was opened")
+
+	require.Equal(t, "Uper Farm", office.Eval(`async () => (await (await import("/common/core.js")).call("find", { text: "0A17" })).accounts.map((a) => a.name).join()`))
 	office.Press("Members")
 	office.Type("Name or account number", "a17")
 	office.Press("Find")
@@ -46,6 +51,7 @@ func TestLong_ACooperativeMovesInThroughTheConsole(t *testing.T) {
 	office.Type("Member's right name", thai)
 	office.Press("Correct the name", "Sign and")
 	office.See("Carried out")
+	require.Equal(t, 1, strings.Count(office.Text(), thai), "the new name is not also given as the old one")
 	office.Press("See the account")
 	office.See(thai, "Old number A17")
 	office.Inspect("move-in-member")

@@ -68,6 +68,21 @@ func TestLong_PartsAreSuggestedOnlyIfAllTheDevicesTogetherCanPay(t *testing.T) {
 	})
 }
 
+func TestLong_TheConsoleMarksATillForStaffAndDoesNotOfferToMakeItMain(t *testing.T) {
+	c := up(t)
+	till := newMember(t, c, "Mill Bakery", 400_00)
+	c.AddDevice(till.key.Account, "Phone", 60_00)
+	till.Press("I have a recovery sheet")
+	till.paste(till.key.Text())
+	till.Tick("It only takes payments")
+	till.Press("Start")
+	till.Until("the first sync", `async () => (await (await import("/common/core.js")).call("view")).receiveOnly`)
+	office := newWorkstation(t, c).signIn(c.StewardFile())
+	office.Press("Members", "Mill Bakery")
+	office.See("Till for staff")
+	require.NotContains(t, office.Text(), "Make main")
+}
+
 func TestLong_AClosedAccountsTillSaysSoAndOffersNoCredit(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
 		c := up(t)

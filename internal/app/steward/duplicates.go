@@ -149,7 +149,7 @@ type register map[[2]string]protocol.AccountID
 
 func (r register) add(account protocol.AccountID, name, memberNo string) {
 	name = protocol.NameKey(name)
-	for _, key := range [][2]string{{name}, {"", protocol.MemberNoKey(memberNo)}} {
+	for _, key := range [][2]string{{name}, {"", oldNumberKey(memberNo)}} {
 		r[key] = cmp.Or(r[key], account)
 	}
 }
@@ -158,7 +158,7 @@ func (r register) add(account protocol.AccountID, name, memberNo string) {
 func (r register) find(member *protocol.Opening) (row Duplicate, key string) {
 	key = protocol.NameKey(member.Name)
 	row = Duplicate{Name: member.Name, MemberNo: member.MemberNo, Account: r[[2]string{key}]}
-	if same := r[[2]string{"", protocol.MemberNoKey(member.MemberNo)}]; same != 0 && member.MemberNo != "" {
+	if same := r[[2]string{"", oldNumberKey(member.MemberNo)}]; same != 0 && member.MemberNo != "" {
 		row.Account, row.Certain = same, true
 	}
 	return row, key

@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -115,11 +116,14 @@ func Name(a *protocol.Action, now time.Time) error {
 // checkRef allows only words of visible ASCII with one space between them. The ledger compares references byte for byte,
 // and no list of the other characters that are blank, or look alike, would ever be whole.
 func checkRef(ref string) error {
-	if ref == strings.Join(strings.Fields(ref), " ") && !strings.ContainsFunc(ref, func(r rune) bool { return r < ' ' || r > '~' }) {
+	odd := ""
+	if at := strings.IndexFunc(ref, func(r rune) bool { return r < ' ' || r > '~' }); at >= 0 {
+		odd = fmt.Sprintf(", since it has %#U", []rune(ref[at:])[0])
+	} else if ref == strings.Join(strings.Fields(ref), " ") {
 		return nil
 	}
-	return protocol.Errorf("no_reference", "the reference %+q could pass for another; use only the letters A to Z, digits, plain punctuation "+
-		"and single spaces, and see first that it has not been paid under another spelling", ref)
+	return protocol.Errorf("no_reference", "the reference %q could pass for another%s; use only the letters A to Z, digits, plain punctuation "+
+		"and single spaces, and see first that it has not been paid under another spelling", ref, odd)
 }
 
 // checkRefs is for orders that somebody else may have drafted.

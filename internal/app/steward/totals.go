@@ -21,12 +21,17 @@ var (
 // is harder to tell once the others are gone.
 func refuseTotals(members []protocol.Opening, rows []table.Row) error {
 	list := make([]listed, len(rows))
+	holders := map[protocol.Amount]int{}
+	for _, member := range members {
+		holders[member.Limit]++
+	}
 	for i, row := range rows {
-		list[i] = listed{&members[i], row, protocol.Words(members[i].Name)}
+		list[i] = listed{&members[i], row, protocol.Words(members[i].Name), holders[members[i].Limit] >= 3}
 	}
 	totals := totalsIn(list)
 	slices.Reverse(list)
-	if totals = append(totals, totalsIn(list)...); len(totals) == 0 {
+	heads := slices.DeleteFunc(totalsIn(list), func(row listed) bool { return row.MemberNo != "" && !row.hasHint() })
+	if totals = append(totals, heads...); len(totals) == 0 {
 		return nil
 	}
 	slices.SortFunc(totals, func(a, b listed) int { return a.Line - b.Line })
@@ -44,6 +49,7 @@ type listed struct {
 	*protocol.Opening
 	table.Row
 	words []string // of the name
+	usual bool     // several other rows have its limit
 }
 
 // A tally is what some rows add up to.
@@ -95,12 +101,19 @@ func (row listed) namesGroup(first, last listed) bool {
 // isNamedTotal reports whether a name alone shows a total, though its sum be out of date, or of one row.
 func (row listed) isNamedTotal(previous listed, run tally) bool {
 	at := slices.IndexFunc(row.words, func(word string) bool { return slices.Contains(totalNames, word) })
-	if at < 0 {
+	switch {
+	case at < 0:
 		return false
+	case len(row.words) == 1, table.HasWord(row.Name, "subtotal", "sub", "sous", "grand", "page", "running", "members"),
+		protocol.NameKey(row.Name) == "general total", at == 0 && (row.words[1] == "for" || row.words[1] == "of"):
+		return true
+	case row.MemberNo != "":
+		return false
+	case row.Limit == 0 && row.Balance != 0: // only the balances were added up
+		return true
 	}
-	return len(row.words) == 1 || table.HasWord(row.Name, "subtotal", "sub", "sous", "grand", "page", "running", "members") || protocol.NameKey(row.Name) == "general total" ||
-		at == 0 && (row.words[1] == "for" || row.words[1] == "of") || len(row.words) == 2 && run.terms == 1 && row.Balance == run.balance ||
-		at == len(row.words)-1 && row.MemberNo == "" && previous.Line < row.Line && (row.Limit == 0 || row.Limit >= previous.Limit)
+	return !row.usual && (len(row.words) == 2 && run.terms == 1 && row.Balance == run.balance ||
+		at == len(row.words)-1 && previous.Line < row.Line && (row.Limit == 0 || row.Limit >= previous.Limit))
 }
 
 func (row listed) hasHint() bool {

@@ -13,11 +13,49 @@ import (
 func (orders Orders) Warnings(ctx context.Context, reader client.Reader, roster *protocol.Roster) ([]protocol.Sentence, error) {
 	action := orders[0].Action // Only imports and lists of limits have more, and they have previews of their own.
 	if _, _, once := action.Identity(); once && !action.Kind.Opens() {
-		return usedReference(ctx, reader, action)
+		used, err := usedReference(ctx, reader, action)
+		if len(used) > 0 || err != nil || action.Kind != protocol.PayOut {
+			return used, err
+		}
+		return doubtfulPayOut(ctx, reader, action)
 	} else if action.Kind == protocol.UndoMove {
 		return nothingToUndo(ctx, reader)
 	}
 	return LeftOpen(ctx, reader, roster, action)
+}
+
+func doubtfulPayOut(ctx context.Context, reader client.Reader, action protocol.Action) (warnings []protocol.Sentence, _ error) {
+	var parties [2]protocol.AccountView
+	for i, id := range []protocol.AccountID{action.Account, action.To} {
+		if id == protocol.Reserve {
+			continue
+		}
+		v, err := reader.Account(ctx, id)
+		if protocol.CodeOf(err) == protocol.UnknownAccount {
+			return []protocol.Sentence{{"This order will be refused: there is no account ", id, "."}}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		parties[i] = *v
+	}
+	from, to := parties[0], parties[1]
+	funds := -from.Debt() - from.Escrow
+	if action.Account == protocol.Reserve {
+		totals, err := reader.Overview(ctx)
+		if err != nil {
+			return nil, err
+		}
+		funds = totals.Funds
+	} else if !from.Closed {
+		return []protocol.Sentence{{"As things stand, this order will be refused: ", action.Account, " is not closed."}}, nil
+	}
+	if action.Amount > funds {
+		warnings = append(warnings, protocol.Sentence{"As things stand, this order will be refused: the account can pay only ", max(0, funds), "."})
+	}
+	if to.Closed {
+		warnings = append(warnings, protocol.Sentence{"The payee, ", action.To, ", is closed, and could not spend this."})
+	}
+	return warnings, nil
 }
 
 func nothingToUndo(ctx context.Context, reader client.Reader) ([]protocol.Sentence, error) {

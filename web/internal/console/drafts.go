@@ -210,7 +210,9 @@ func (s Steward) Import(ctx context.Context, file MemberFile) (Ref, error) {
 			continue
 		}
 		void := e.Refusal == protocol.Superseded || e.State == steward.Expired || e.State == gone || e.State != steward.Done && e.Orders.Lost(s.client.Roster())
-		if !void || e.own.Drafter != p.Drafter {
+		if !void && e.State == steward.Done {
+			return Ref{e.ID}, s.edit(Ref{e.ID}, func(own *paper) { own.Repeated = true })
+		} else if !void || e.own.Drafter != p.Drafter {
 			return Ref{e.ID}, nil
 		}
 		p.Salt, list.Members = e.own.Salt, e.own.Members // With the same recovery keys, what it has opened is not opened again.

@@ -40,6 +40,8 @@ type Paper struct {
 	// Removable says that the page may offer to remove it from this browser, which would end its drafter's invitations.
 	Removable bool `json:"removable"`
 	Repeated  bool `json:"repeated"` // it was shown in place of a new order for the same
+	// ChosenAgain says that an import's file was chosen once more after it had been carried out.
+	ChosenAgain bool `json:"chosenAgain"`
 	// DoneBefore says that another order had done the same under the same reference, so this one did nothing.
 	DoneBefore bool                 `json:"doneBefore"`
 	Opened     []protocol.AccountID `json:"opened,omitempty"`
@@ -65,6 +67,9 @@ func (s Steward) view(p entry) Paper {
 		Ref: Ref{p.ID}, Expires: p.Orders.Expires(), State: p.State, By: steward.NameOf(s.client.Roster(), p.By), Opened: p.Opened,
 		SignedByMe: p.Orders.SignedBy(me), WithdrawnByMe: slices.Contains(p.Withdrawn, me), Unsent: p.unsent, Kept: p.own != nil,
 		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated, DoneBefore: p.Repeated() || p.own != nil && p.own.DoneBefore,
+	}
+	if view.Repeated && p.own.Source != (protocol.Hash{}) {
+		view.Repeated, view.ChosenAgain = false, true
 	}
 	if p.Refusal != protocol.OK {
 		view.Refusal = p.Refusal.Err().Error()

@@ -63,13 +63,23 @@ func (s Steward) CheckImport(ctx context.Context, file MemberFile) (found Warnin
 	}
 	found.Unused = list.Unused
 	taken := slices.ContainsFunc(d.Papers, func(p *paper) bool { return p.Source == source })
-	if begun, err := (steward.Mover{Client: s.client, Key: s.key}).Check(ctx, list, ref, func() {}); begun || taken || err != nil { // The order's page warns of what is left.
+	if begun, err := (steward.Mover{Client: s.client, Key: s.key}).Check(ctx, list, ref, func() {}); begun && !taken && err == nil {
+		return found, s.refuseFinished(ctx)
+	} else if taken || err != nil { // The order's page warns of what is left.
 		return found, err
 	}
 	if found.Duplicates, err = in.Duplicates(ctx, s.reader(), list, func() {}); err == nil {
 		err = steward.RefuseCertain(found.Duplicates)
 	}
 	return found, err
+}
+
+// refuseFinished is for a list of balances that the ledger has some of. Only rows that it still awaits are worth signing for.
+func (s Steward) refuseFinished(ctx context.Context) error {
+	if totals, err := s.reader().Overview(ctx); err != nil || totals.RowsAwaited > 0 {
+		return err
+	}
+	return protocol.Errorf(protocol.AlreadyImported, "all of these members and their balances have been imported already")
 }
 
 // A Review is what the ledger says now about the members in a paper.

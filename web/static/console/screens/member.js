@@ -53,6 +53,7 @@ function devices({ account, devices, time }) {
     d.given_back > 0 && h("p.small.soft", {}, words.givenBack(money(d.given_back))),
     h("span.chips", {},
       d.main && chip("good", "check", words.main),
+      d.receive_only && chip("info", "list", words.staffTill),
       d.lost && chip("info", "cross", words.lost),
       d.owed && chip("warn", "alert", words.owes(money(d.owed))),
       d.heavy && chip("warn", "alert", words.heavy),
@@ -61,7 +62,7 @@ function devices({ account, devices, time }) {
   ];
   const order = (label, kind, { device }) => action(label, () => draft({ kind, account, device }), ".plain");
   const orders = (d) => [
-    !d.lost && [!d.main && !d.barred && order(words.makeMain, "set_main", d), order(words.reportLost, "report_lost", d)],
+    !d.lost && [!d.main && !d.barred && !d.receive_only && order(words.makeMain, "set_main", d), order(words.reportLost, "report_lost", d)],
     d.owed && [
       h("p.small.soft", {}, words.aboutHonour, " ", words.firstWaiting(d.tip + 1)),
       // The steward types the number. Filled in from the page, it would turn a second try into an order for later payments.

@@ -65,8 +65,9 @@ function stateChip({ state, signedByMe, withdrawnByMe, doneBefore, actions }) {
   return state === "waiting" && (signedByMe || withdrawnByMe) ? chip("info", "clock", words.states.waiting) : chip("warn", "pen", words.states.unsigned);
 }
 
-/** A paper's sentences, with the members' names where they are known. */
-function describe({ says }, names = {}) {
+/** A paper's sentences, with the members' names where they are known. A name that has been corrected would pass for the old one. */
+function describe({ says, state = "", actions = [] }, known = {}) {
+  const names = state === "done" && actions.some(({ kind }) => kind === "rename_account") ? {} : known;
   const phrase = ({ text, account, amount, date }) => (account ? who(account, names) : amount ? money(amount) : date ? day(date) : text);
   return says.map((phrases) => phrases.map(phrase).join("").replace(/^./, (first) => first.toUpperCase()));
 }
@@ -95,6 +96,7 @@ async function body(id, signal) {
     paper.numbersAsOf > 0 && (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && notice("warn", words.numbersAsOf(moment(paper.numbersAsOf))),
     paper.doneBefore && notice("warn", words.doneBefore),
     paper.repeated && notice("info", words.repeated),
+    paper.chosenAgain && notice("warn", words.chosenAgain),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
     (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper, namesakes)],
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
