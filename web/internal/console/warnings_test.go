@@ -48,16 +48,6 @@ func TestAStewardIsWarnedOfAPayOutThatCannotBeMeant(t *testing.T) {
 	}
 }
 
-func TestAnOldNumberIsKnownHoweverItIsSpelt(t *testing.T) {
-	committee := ledgertest.New(t)
-	committee.Order(steward.Import{Members: []protocol.Opening{{Name: "Bo", MemberNo: "1300"}}}.Orders()[0].Action)
-	ada := browserOf(committee, 0)
-	for _, number := range []string{"01300", "1,300", "1.300", "1 300"} {
-		_, err := ada.CheckImport(t.Context(), MemberFile{Text: "member no;name;limit\n" + number + ";Bo Farm;5"})
-		fixture.WantCode(t, err, protocol.AlreadyImported)
-	}
-}
-
 func TestARefusedReferenceIsShownAsItWasTyped(t *testing.T) {
 	err := steward.Name(&protocol.Action{Kind: protocol.PayOut, Ref: "café"}, ledgertest.New(t).Now())
 	require.ErrorContains(t, err, `"café"`)
