@@ -71,11 +71,13 @@ func TestASubtotalOpensNoAccountWhereverItStands(t *testing.T) {
 		"name;balance;limit\nElm;-5;10\nOak;-2;10\nTotal North;-7;0\nAsh;7;10\nTotal South;7;0": "line 4",
 		"name;limit\nElm;500\nTotal Gas;500\nLimpieza Total;500":                                "",
 		"member no;name;limit\n1;Shop;300\n2;Elm;100\n3;Oak;100\n4;Ash;100":                     "",
-		four + "Mill;1200":                                         "",
-		four + "Total Farm Supplies;700":                           "",
-		four + "Limpieza Total;100":                                "",
-		four + "All Saints;1200":                                   "",
-		"name;limit\nElm;100\nOak;100\nAsh;100\nMill;300\nYew;100": "",
+		four + "Average;375":                                                                    "line 6",
+		"name;limit;phone\nElm;100;1\nOak;200;2\nMill;300;\nAsh;50;":                            "",
+		four + "Mill;1200":                                                                      "",
+		four + "Total Farm Supplies;700":                                                        "",
+		four + "Limpieza Total;100":                                                             "",
+		four + "All Saints;1200":                                                                "",
+		"name;limit\nElm;100\nOak;100\nAsh;100\nMill;300\nYew;100":                              "",
 	})
 }
 

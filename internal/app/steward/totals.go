@@ -21,12 +21,20 @@ var (
 // is harder to tell once the others are gone.
 func refuseTotals(members []protocol.Opening, rows []table.Row) error {
 	list := make([]listed, len(rows))
-	holders := map[protocol.Amount]int{}
-	for _, member := range members {
-		holders[member.Limit]++
+	holders, blanks := map[protocol.Amount]int{}, make([]int, len(rows[0].Cells))
+	for i, row := range rows {
+		holders[members[i].Limit]++
+		for at, cell := range row.Cells {
+			if cell == "" {
+				blanks[at]++
+			}
+		}
 	}
 	for i, row := range rows {
-		list[i] = listed{&members[i], row, protocol.Words(members[i].Name), holders[members[i].Limit] >= 3}
+		list[i] = listed{&members[i], row, protocol.Words(members[i].Name), holders[members[i].Limit] >= 3, false}
+		for at, cell := range row.Cells {
+			list[i].lacking = list[i].lacking || cell == "" && blanks[at] == 1
+		}
 	}
 	totals := totalsIn(list)
 	slices.Reverse(list)
@@ -48,8 +56,9 @@ func refuseTotals(members []protocol.Opening, rows []table.Row) error {
 type listed struct {
 	*protocol.Opening
 	table.Row
-	words []string // of the name
-	usual bool     // several other rows have its limit
+	words   []string // of the name
+	usual   bool     // several other rows have its limit
+	lacking bool     // it has an empty cell where every other row has something
 }
 
 // A tally is what some rows add up to.
@@ -103,7 +112,7 @@ func (row listed) isNamedTotal(previous listed, run tally) bool {
 	at := slices.IndexFunc(row.words, func(word string) bool { return slices.Contains(totalNames, word) })
 	switch {
 	case at < 0:
-		return false
+		return slices.Equal(row.words, []string{"average"})
 	case len(row.words) == 1, table.HasWord(row.Name, "subtotal", "sub", "sous", "grand", "page", "running", "members"),
 		protocol.NameKey(row.Name) == "general total", at == 0 && (row.words[1] == "for" || row.words[1] == "of"):
 		return true
@@ -122,12 +131,8 @@ func (row listed) hasHint() bool {
 
 // standsOut reports whether a row whose limit is the sum of a section's is unlike a member in another way too.
 func (row listed) standsOut(previous listed, section tally) bool {
-	for at, cell := range previous.Cells {
-		if cell != "" && row.Cells[at] == "" && cell != previous.Cell(balanceColumn.Name) {
-			return true
-		}
-	}
-	return row.Balance != 0 && row.Balance == section.balance || table.HasWord(row.Name, "all", "everyone", "todos")
+	return !row.usual && (row.lacking || row.MemberNo == "" && previous.MemberNo != "") ||
+		row.Balance != 0 && row.Balance == section.balance || table.HasWord(row.Name, "all", "everyone", "todos")
 }
 
 // subtotalsThroughout returns the last row of each group, if the whole list is several groups that each end in their sum.

@@ -43,7 +43,18 @@ func (t *Table) isRow(line string) bool {
 	r := newReader(line, t.separator)
 	r.LazyQuotes = true
 	cells, _ := r.Read() // a line that cannot be read has no cells
-	return t.fills(cells) || t.fills(strings.Split(line, string(t.separator)))
+	plain := strings.Split(line, string(t.separator))
+	return t.fills(cells) || t.fills(plain) || t.isFaultyRow(plain)
+}
+
+// isFaultyRow reports whether some cells are as many as a row's, with no plain words in place of an amount.
+func (t *Table) isFaultyRow(cells []string) bool {
+	for at, cell := range cells {
+		if t.columnAt(at).Amount && strings.ContainsFunc(cell, unicode.IsLetter) && !strings.ContainsFunc(cell, unicode.IsDigit) {
+			return false
+		}
+	}
+	return len(cells) == len(t.Headings)
 }
 
 // fills reports whether some cells have all that a row needs.

@@ -102,6 +102,7 @@ func TestNoDittoMarkJoinsRowsOrBecomesAValue(t *testing.T) {
 	const joins = ": a quotation mark joins it"
 	wantRefusals(t, map[string]string{
 		"name,limit,village\nElm,1,North\nOak,2,\"\nAsh,4,\"":      "line 3" + joins,
+		"name,limit,note\nOak,2,\"big\nAsh,$4,12\"":                "line 2" + joins,
 		"team;name;limit\n\";Oak;2\n\";Ash;4":                      "line 2" + joins,
 		"name\tlimit\tnote\nOak\t2\t\"\nAsh\t$4\t\"":               "line 2" + joins,
 		"name,limit,note\nOak,2,\"big\nElm,3,\nAsh,4,pipe of 12\"": "line 2" + joins,
