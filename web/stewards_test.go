@@ -70,13 +70,9 @@ func TestLong_PartsAreSuggestedOnlyIfAllTheDevicesTogetherCanPay(t *testing.T) {
 
 func TestLong_TheConsoleMarksATillForStaffAndDoesNotOfferToMakeItMain(t *testing.T) {
 	c := up(t)
-	till := newMember(t, c, "Mill Bakery", 400_00)
-	c.AddDevice(till.key.Account, "Phone", 60_00)
-	till.Press("I have a recovery sheet")
-	till.paste(till.key.Text())
-	till.Tick("It only takes payments")
-	till.Press("Start")
-	till.Until("the first sync", `async () => (await (await import("/common/core.js")).call("view")).receiveOnly`)
+	account := c.OpenAccount("Mill Bakery", 400_00).Account
+	c.AddDevice(account, "Phone", 60_00)
+	c.Order(protocol.Action{Kind: protocol.AddDevice, Account: account, Key: protocol.PublicKeyOf(fixture.Key("till")), ReceiveOnly: true})
 	office := newWorkstation(t, c).signIn(c.StewardFile())
 	office.Press("Members", "Mill Bakery")
 	office.See("Till for staff")
