@@ -80,7 +80,7 @@ We aimed at three for a block, and have four: two that the next block waits for,
 | Record no first prevote either | Not built. It would make three. But a restarted node could not prevote there, and nodes of 1.0.0 would wait for that vote for ever. |
 | Sign the outcome before `INTACT` is synced | Not built. It would make three too. But a power cut and a damaged last block would leave an archive that claims to be intact ([102](bugs/102-intact-without-its-end.md)). |
 
-At first the node could not tell a torn end of the log from a damaged one, within its last 16 votes. That was [bug 1520](bugs/1520-damage-hides-the-last-votes.md).
+At first the node could not tell a torn end of the log from a damaged one, within its last 16 votes. That was [bug 1520](bugs/1520-damage-hides-the-last-votes.md). [Bug 2072](bugs/2072-a-node-forgets-its-last-votes.md) has since put the sync of `last-vote` back, which makes six.
 
 Two things hung on the decision's fsync. A joining node learns from decided blocks how high a certificate can be, so an outcome is signed only once its decision is durable.
 And a node waited for a peer to show it the block at its archive's height, which after a power cut no log may have. It now starts from the block before.

@@ -20,7 +20,7 @@ One that stops before the later vote may only have been torn, and that vote was 
 | Sync `last-vote` before each signature again | Each block would wait for four fsyncs in place of two. |
 | Take a torn vote for signed | The node may lack the lock or the bundles that it depends on, so three such nodes would never end the height. |
 
-**What is left.** Damage that looks just as if the last write had never reached the disk still passes for an old disk ([140](140-an-old-disk-with-no-witness-in-reach.md)), as a lost write of `last-vote` did in 1.0.0.
+**What was left,** until [2072](2072-a-node-forgets-its-last-votes.md) replaced the seal. Damage that looks just as if the last write had never reached the disk still passes for an old disk ([140](140-an-old-disk-with-no-witness-in-reach.md)), as a lost write of `last-vote` did in 1.0.0.
 So does other damage to that one write, if a liar has put a sector of zeros later in it.
 
 **Test.** `TestDamageAfterAPowerCutNeverHidesAVote` and `TestAVoteThatAPowerCutTearsIsNotTakenForDamage` in `internal/consensus/signer`.
