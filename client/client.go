@@ -79,6 +79,7 @@ type Client struct {
 	sent      atomic.Uint64 // how many calls have carried a question to a node, or may have
 	hurried   chan struct{}
 	hurry     sync.Once
+	fetching  queue
 
 	mu      sync.Mutex
 	roster  *protocol.Roster

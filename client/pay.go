@@ -18,14 +18,41 @@ const FetchTimeout = 6 * time.Second
 // A payment that fits, or that is refused for any other reason, never touches the network. fetched says that the committee answered.
 // If the bill has Wanted, only that calls the payment off, and the end of ctx ends only the fetch.
 func (c *Client) Pay(ctx context.Context, d *device.Device, bill device.Bill) (paid device.Paid, fetched bool, err error) {
-	if paid, err = d.Pay(bill); !DoesNotFit(err) && protocol.CodeOf(err) != device.OutsideTerms {
-		return paid, false, err
-	}
-	_, failure := c.Fetch(ctx, d, bill.Amount)
-	if !errors.Is(cmp.Or(bill.Wanted, ctx).Err(), context.Canceled) { // the member may have walked away
+	fetched, err = c.WithCredit(ctx, cmp.Or(bill.Wanted, ctx), d, bill.Amount, func() (err error) {
 		paid, err = d.Pay(bill)
+		return err
+	})
+	return paid, fetched, err
+}
+
+// WithCredit calls pay, which saves payments for an amount in all. While they do not fit, it fetches their credit and calls it again,
+// until the committee refuses or does not answer. The device's other payments and syncs may take what it has fetched, which is no refusal.
+// The end of ctx ends the fetching, and cancelling wanted calls the payments off. fetched says that the committee answered.
+func (c *Client) WithCredit(ctx, wanted context.Context, d *device.Device, amount protocol.Amount, pay func() error) (fetched bool, err error) {
+	if err = pay(); !DoesNotFit(err) && protocol.CodeOf(err) != device.OutsideTerms {
+		return false, err
 	}
-	return paid, failure == nil, err
+	release, inTurn := c.fetching.take(ctx)
+	defer release()
+	for saved, inVain := uint64(0), 0; ; inVain++ {
+		synced, failure := Synced{}, ctx.Err()
+		if inTurn {
+			synced, failure = c.Fetch(ctx, d, amount)
+		}
+		if fetched = failure == nil; fetched {
+			c.fetching.progress()
+		}
+		if !errors.Is(wanted.Err(), context.Canceled) { // the member may have walked away
+			err = pay()
+		}
+		if synced.Saved > saved { // another payment has had its turn
+			saved, inVain = synced.Saved, 0
+		}
+		overtaken := synced.Refusal == protocol.OK || synced.Refusal == protocol.StaleRequest
+		if !DoesNotFit(err) || !fetched || !overtaken || inVain == maxRequests || wanted.Err() != nil {
+			return fetched, err
+		}
+	}
 }
 
 // DoesNotFit reports whether a payment was refused for want of a grant that covers it.

@@ -41,7 +41,7 @@ func (d *Device) PayBatch(name string, bills []Bill) (Batch, error) {
 		if err != nil {
 			return b, err
 		}
-		a, err := d.named(Name{Text: name})
+		a, err := d.named(Name{Text: name, Uncased: true})
 		switch {
 		case err != nil:
 			return b, err
@@ -55,7 +55,7 @@ func (d *Device) PayBatch(name string, bills []Bill) (Batch, error) {
 			if err := d.writeAll(b, a.Time); err != nil {
 				return b, err
 			}
-			d.keepAnswer(Name{Text: name}, a)
+			d.keepAnswer(Name{Text: name, Uncased: true}, a)
 		}
 		for i, p := range b.Payments {
 			p.Time = a.Time

@@ -21,15 +21,11 @@ type Name struct {
 	Text string
 	// Brief says that the caller uses it only for retries, and not days later. Such a payment goes ahead even if older names cannot be read.
 	Brief bool
+	// Uncased says that the name in other capitals means the same payment, as a batch's does.
+	Uncased bool
 }
 
-// hash ignores the case of a lasting name, since a person may type that again.
-func (n Name) hash() protocol.Hash {
-	if !n.Brief {
-		n.Text = uncased(n.Text)
-	}
-	return protocol.HashOf([]byte(n.Text))
-}
+func (n Name) hash() protocol.Hash { return protocol.HashOf([]byte(n.Text)) }
 
 func uncased(name string) string { return strings.ToLower(name) }
 
@@ -38,6 +34,12 @@ func (n Name) fingerprint() int64 {
 	hash := n.hash()
 	return int64(binary.BigEndian.Uint64(hash[:]))
 }
+
+// anyCase is the fingerprint that a name shares with those that differ from it only in case. A person may mean them
+// as one name, and a program as two. So unless they are Uncased, the second is refused: it neither pays again, nor passes for the first payment.
+func (n Name) anyCase() int64 { return Name{Text: uncased(n.Text)}.fingerprint() }
+
+var errNameTaken = protocol.Errorf(NameUsed, "nothing was paid now: this device has paid under that name, either in other capitals or with details that it has since lost; look in the statement before you pay under another")
 
 // The record holds the newest names, with their receipts. When it has twice as many, the others move to the table.
 const newestNames = 5
@@ -80,26 +82,47 @@ func (d *Device) PaidAs(name Name) (paid Paid, found bool, err error) {
 // Release frees a name for another payment.
 func (d *Device) Release(name Name) error {
 	return d.do(func() error {
-		hash := name.hash()
-		if d.answers[hash] != nil {
-			d.noteAnswer(&answer{answerHeader: answerHeader{Name: hash}})
+		if lower := (Name{Text: uncased(name.Text)}); !name.Brief && lower.Text != name.Text { // it may be a batch's
+			if a, _ := d.namedExactly(name); a == nil {
+				return cmp.Or(d.release(lower), d.release(name))
+			}
 		}
-		if a, err := d.named(name); a == nil {
-			return err
-		}
-		return d.edit(func(t *sales.Table) {
-			t.KeepMemo(hash[:], []byte{0}) // which says that it is free
-		})
+		return d.release(name)
+	})
+}
+
+func (d *Device) release(name Name) error {
+	hash := name.hash()
+	if d.answers[hash] != nil {
+		d.noteAnswer(&answer{answerHeader: answerHeader{Name: hash}})
+	}
+	if a, err := d.namedExactly(name); a == nil && err != errNameTaken {
+		return err
+	}
+	return d.edit(func(t *sales.Table) {
+		t.KeepMemo(hash[:], []byte{0}) // which says that it is free
 	})
 }
 
 // named returns nil if no payment has a name.
-func (d *Device) named(name Name) (a *answer, err error) {
+func (d *Device) named(name Name) (*answer, error) {
+	a, err := d.namedExactly(name) // as version 2 kept every name
+	if a == nil && name.Uncased && uncased(name.Text) != name.Text {
+		if a, lowerErr := d.namedExactly(Name{Text: uncased(name.Text)}); a != nil || lowerErr != nil {
+			return a, lowerErr
+		}
+	}
+	return a, err
+}
+
+func (d *Device) namedExactly(name Name) (a *answer, err error) {
 	if name.Text == "" {
 		return nil, nil
 	}
 	hash := name.hash()
-	if a = d.answers[hash]; a != nil || !d.namesMoved {
+	// Version 2 kept the fingerprint of a name as it was written.
+	used := !name.Brief && (slices.Contains(d.usedNames, name.anyCase()) || slices.Contains(d.usedNames, name.fingerprint()))
+	if a = d.answers[hash]; a != nil || !d.namesMoved && !used {
 		return a, nil
 	}
 	var memo []byte
@@ -113,16 +136,16 @@ func (d *Device) named(name Name) (a *answer, err error) {
 	} else {
 		err = d.edit(look)
 	}
-	if err == nil && memo == nil && slices.Contains(d.usedNames, name.fingerprint()) {
-		err = protocol.Errorf(NameUsed, "nothing was paid now: this device has paid under that name, and has since lost the details; look in the statement")
+	if err == nil && memo == nil && used {
+		err = errNameTaken
 	}
 	return a, err
 }
 
 // repeat gives an answer again, unless the payment is now known or feared not to arrive.
 func (d *Device) repeat(a *answer) (Paid, error) {
-	if d.progress(a.Seq) == Refused {
-		return Paid{}, Payment{Seq: a.Seq, Entry: protocol.Entry{To: a.To, Amount: a.Amount}, Why: d.whyRefused(a.Seq)}.Problem()
+	if err := d.payment(a.Seq, protocol.Entry{To: a.To, Amount: a.Amount}).Problem(); err != nil {
+		return Paid{}, err
 	}
 	again, err := d.receiptOf(a.Seq)
 	if err == errRestoredCopy {
@@ -142,9 +165,12 @@ func (d *Device) name(bill Bill, paid Paid, date int64) {
 }
 
 func (d *Device) keepAnswer(name Name, a *answer) {
+	if name.Uncased {
+		name.Text = uncased(name.Text)
+	}
 	if a.Name = name.hash(); !name.Brief {
-		d.usedNames = append(d.usedNames, name.fingerprint())
-		d.unsaved = appendNumber(append(d.unsaved, partNameUsed), name.fingerprint())
+		d.usedNames = append(d.usedNames, name.anyCase())
+		d.unsaved = appendNumber(append(d.unsaved, partNameUsed), name.anyCase())
 	}
 	d.noteAnswer(a)
 }

@@ -28,11 +28,17 @@ type Bill struct {
 	Wanted context.Context `json:"-"`
 	// Name, if set, has the payment made only once.
 	Name Name
+	// Careful refuses, with SeemsRepeated, a payment that seems to repeat any but the one whose ID is Despite.
+	Careful bool
+	Despite string
 	// Room, if set, is how many bytes of a receipt can be shown. Stretches that cannot fit in it are not made until Receipt is called.
 	Room int
 
 	granted *protocol.Time // see PayUnseen
 }
+
+// SeemsRepeated is the refusal of a Careful payment, about which the member must first be asked.
+const SeemsRepeated protocol.Code = "seems_repeated"
 
 // Paid tells of a spend that is saved.
 type Paid struct {
@@ -116,12 +122,17 @@ func (d *Device) Unpaid(request Bill) (sales.Unpaid, error) {
 // checkOnce refuses to pay a request or a refund twice. It returns what would be left of the request.
 func (d *Device) checkOnce(bill Bill, e protocol.Entry) (owed protocol.Amount, refusal error) {
 	refunds := bill.Refund != protocol.SpendID{} && !d.config.Light
-	if !bill.Single && !refunds {
+	if !bill.Single && !refunds && !bill.Careful {
 		return 0, nil
 	}
 	err := d.consult(func(t *sales.Table) {
+		if bill.Careful {
+			if p := t.Repeats(e); p != nil && p.ID != bill.Despite {
+				refusal = protocol.Errorf(SeemsRepeated, "nothing was paid: payment %s has just paid them the same amount", p.ID)
+			}
+		}
 		if refunds {
-			refusal = d.checkRefund(t, bill)
+			refusal = cmp.Or(d.checkRefund(t, bill), refusal)
 		}
 		if !bill.Single {
 			return
@@ -191,6 +202,16 @@ func (d *Device) Payments() ([]Payment, error) {
 			list = append(list, d.payment(seq, *e))
 		}
 		return list, nil
+	})
+}
+
+// Follow returns some of the device's payments as they now stand. It knows that of one with a name even after its entry has left the log.
+func (d *Device) Follow(payments []Payment) ([]Payment, error) {
+	return get(d, func() (now []Payment, _ error) {
+		for _, p := range payments {
+			now = append(now, d.payment(p.Seq, p.Entry))
+		}
+		return now, nil
 	})
 }
 

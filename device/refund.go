@@ -14,6 +14,7 @@ import (
 type Refunds struct {
 	Paid protocol.Amount
 	Rest Bill
+	Last uint64 // the number of the latest that this device has paid, or 0
 }
 
 // Refunding returns the bill that pays a payment back in full.
@@ -41,7 +42,7 @@ func (d *Device) refunds(t *sales.Table, original protocol.SpendID) (Refunds, er
 	case d.forgets(t, payment.Date):
 		return Refunds{Paid: payment.Refunded}, errHistoryLacks
 	}
-	return Refunds{payment.Refunded, rest}, nil
+	return Refunds{payment.Refunded, rest, payment.LastRefund}, nil
 }
 
 // mayRefund reports whether a payment to the account is for this device to pay back.

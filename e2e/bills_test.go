@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"os"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
 func TestABillIsSentAsALinkOrAPictureAndListedUntilItIsPaid(t *testing.T) {
@@ -43,6 +47,24 @@ func TestTwoDevicesWithSignalPayALinkOnce(t *testing.T) {
 	w.do("pay --device phone %s", link)
 	w.refused("already_paid", "pay --device laptop %s", link)
 	w.equal("the shop's balance", w.balance("shop").Balance, 9_00)
+}
+
+func TestAPaidBillIsListedByTheFirstSyncThatCanPrint(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "100", "till")
+	farm := w.member("farm", "100", "phone")
+	link := strings.TrimSpace(w.text("request --device till 9 --id hay --link"))
+	w.do("sync --device till --want 1")
+	w.do("pay --device phone %s", link)
+	w.do("pay --device till %s 50 --fetch", farm)
+	w.write("closed", "")
+	readOnly := fixture.Must(os.Open(w.path("closed")))
+	defer readOnly.Close()
+	mute := w.command("sync --device till --json")
+	mute.Stdout = readOnly
+	require.Error(t, mute.Run())
+	w.says(w.text("sync --device till"), "Bill hay is paid: 9.00", "An earlier sync may have said so")
+	require.NotContains(t, w.text("sync --device till"), "hay")
 }
 
 func TestLong_ALinkIsPaidWithNoSignal(t *testing.T) {

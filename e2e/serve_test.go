@@ -108,6 +108,30 @@ func TestTheServiceRefusesBadCallsAndPaysNothing(t *testing.T) {
 400 malformed POST /v1/refunds {"id": "p", "payment": "1:1", "amuont": 1}
 400 bad_amount POST /v1/refunds {"id": "p", "payment": "1:1", "amount": 0}
 409 no_receipt POST /v1/refunds {"id": "p", "payment": "1:1"}
+400 bad_amount POST /v1/refunds {"id": "p", "payment": "1:1", "amount": null}
+400 malformed POST /v1/refunds {"id": "p", "payment": "1:1", "Amount": 1}
+400 malformed POST /v1/refunds?amount=1 {"id": "p", "payment": "1:1"}
+400 malformed POST /v1/payments {"id": "p", "to": "FARM", "amount": 1, "AMOUNT": 500}
+400 malformed POST /v1/payments {"id": "p", "to": "FARM", "amount": 1, "amount": 500}
+400 malformed POST /v1/payments {"id": "p", "to": "FARM", "amount": 1, "\u0061mount": 500}
+400 malformed POST /v1/payments {"id": "p", "to": "FARM", "amount": 1, "ref": null}
+400 malformed POST /v1/payments {"id": "p", "to": "FARM", "amount": 1, "request": ""}
+400 malformed POST /v1/payments {"id": "p", "to": null, "request": "ASKED", "amount": 300}
+400 malformed POST /v1/payments {"id": "p", "ref": "", "request": "ASKED", "amount": 300}
+400 malformed POST /v1/payments {"id": ["p"], "to": "FARM", "amount": 1}
+400 bad_account_number POST /v1/payments {"id": "p", "to": " FARM", "amount": 1}
+400 bad_amount POST /v1/payments {"id": "p", "to": "FARM", "amount": 9.00}
+400 bad_amount POST /v1/payments {"id": "p", "to": "FARM", "amount": 1e999999999}
+400 malformed POST /v1/bills null
+400 malformed POST /v1/bills {"id": "b", "amount": 1, "note": null}
+400 malformed POST /v1/receipts {"receipt": "tally1:AAAA", "bill": ""}
+400 malformed DELETE /v1/bills/a {"id": "b"}
+400 malformed GET /v1/bills?limit=
+400 malformed GET /v1/bills?limit=1&limit=2
+400 malformed GET /v1/events?After=1
+404 not_found GET /v1/bills/
+404 unknown_bill GET /v1/bills/%2F
+404 unknown_bill GET /v1/bills/%2F/picture
 400 bad_cursor GET /v1/events?after=x
 400 bad_cursor GET /v1/events?after=999-1
 400 malformed GET /v1/events?wait=51`) {
@@ -119,6 +143,35 @@ func TestTheServiceRefusesBadCallsAndPaysNothing(t *testing.T) {
 	for _, s.token = range []string{s.token[1:], ""} {
 		w.equal("the status with a wrong token", s.try("GET /v1/bills/a", "").status, 401)
 	}
+}
+
+func TestTheServicePaysManyAtOnceAndSaysWhatItPaid(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "10000", "till", "laptop")
+	farm := w.member("farm", "0", "phone")
+	w.do("sync --device till --want 50")
+	s := w.service("")
+	var statuses [12]int
+	var atOnce sync.WaitGroup
+	for i := range statuses {
+		atOnce.Go(func() {
+			statuses[i] = s.try("POST /v1/payments", `{"id": "%d", "to": %q, "amount": 10000}`, i, farm).status
+		})
+	}
+	atOnce.Wait()
+	require.Equal(t, slices.Repeat([]int{200}, len(statuses)), statuses[:])
+
+	link := strings.TrimSpace(w.text("request --device phone 9 --link"))
+	s.ask("POST /v1/payments", `{"id": "hay", "request": %q, "amount": 900}`, link+".")
+	w.refused("already_paid", "pay --device laptop %s", link)
+	w.equal("the farm's balance", w.balance("farm").Balance, 1209_00)
+
+	long := strings.Repeat("x", 100)
+	cut := s.ask("POST /v1/payments", `{"id": "fare", "request": "payto://tallyline/%s?message=%s", "amount": 1}`, farm, long).NoteCutTo
+	require.True(t, cut != "" && strings.HasPrefix(long, cut), cut)
+
+	s.ask("POST /v1/bills", `{"id": "/", "amount": 900}`)
+	w.equal("the bill with an odd name", s.ask("DELETE /v1/bills/%2F", "").State, "cancelled")
 }
 
 func TestATillTakesOnlyItsOwnCursors(t *testing.T) {

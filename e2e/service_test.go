@@ -81,6 +81,7 @@ type served struct {
 	Error, ID, State, Request, Link, Cursor string
 	Outcome, Payment, Receipt, From, Synced string
 	SyncError                               string `json:"sync_error"`
+	NoteCutTo                               string `json:"note_cut_to"`
 	Asked, Paid, Due, Amount, Seq, Saved    int
 	Repeated                                any
 	Bill                                    *served

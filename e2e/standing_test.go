@@ -38,3 +38,13 @@ func TestAStandingOrderIsPaidOnceBySyncsAndByTheServiceAndSaysIfItIsNot(t *testi
 	w.says(w.text("standing cancel --device till tractor"), "barn", "2199-01-31")
 	w.refused("unknown_standing_order", "standing cancel --device till tractor")
 }
+
+func TestAMemberIsToldThatStandingOrdersEndWithTheirDeviceAndWhatIsPaidAlready(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "100", "till", "laptop")
+	mill := w.member("mill", "0")
+	w.do("pay --device till %s 6 --fetch", mill)
+	w.says(w.text("standing add --device till --every month --id barn %s 6 --json", mill), "paid_lately")
+	w.says(w.text("device retire --device till"), `Its standing order "barn" has ended`)
+	w.says(w.text("device add --charter CHARTER --recovery shop.key --device new --replace all"), "standing orders")
+}

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -25,12 +24,14 @@ func TotalOf(bills []device.Bill) (total protocol.Amount) {
 
 // PayBatch makes all of some payments or none, once under a name. It uses a client as Pay does.
 func (a Account) PayBatch(ctx context.Context, c *client.Client, name string, bills []device.Bill) (b Batch, err error) {
-	if b.Batch, err = a.Device.PayBatch(name, bills); c == nil || !client.DoesNotFit(err) {
-		return b, err
-	}
-	_, failure := c.Fetch(ctx, a.Device, TotalOf(bills))
-	if b.Fetched = failure == nil; !errors.Is(ctx.Err(), context.Canceled) {
+	pay := func() (err error) {
 		b.Batch, err = a.Device.PayBatch(name, bills)
+		return err
+	}
+	if c == nil {
+		err = pay()
+	} else {
+		b.Fetched, err = c.WithCredit(ctx, ctx, a.Device, TotalOf(bills), pay)
 	}
 	return b, err
 }

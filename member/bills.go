@@ -36,7 +36,9 @@ func (a Account) issue(id string, ask Asking) (Issued, error) {
 			b, err = a.oneBill(id, func(t *sales.Table) *sales.Issued { return t.Issue(id, r.Reference, r.Amount) })
 		}
 	}
-	if err == nil && (b.Asked != ask.Amount || b.Note != TidyNote(ask.Note)) {
+	if err == nil && id != "" && b.ID != id {
+		return Issued{}, protocol.Errorf(device.NameUsed, "%q is the reference of bill %q; give this one another id", id, b.ID)
+	} else if err == nil && (b.Asked != ask.Amount || b.Note != TidyNote(ask.Note)) {
 		return Issued{}, protocol.Errorf(device.NameUsed, "there is a bill %q already, for %s and with the note %q; give this one another id", id, b.Asked, b.Note)
 	}
 	return b, err
@@ -81,6 +83,17 @@ func (a Account) Unpaid(cursor string, limit int) (Bills, error) {
 		list, next := t.UnpaidBills(after, max(1, limit))
 		return Bills{append([]*sales.Issued{}, list...), base64.RawURLEncoding.EncodeToString(next), t.Behind != 0 || t.Lacks()}
 	})
+}
+
+// Untold lists the paid bills that the seller has yet to be shown, whichever program heard of them, together with
+// those that a sync has just returned. Call ToldOf once they are shown, or else they are listed again, as Repeated.
+func (a Account) Untold(justHeard []sales.PaidBill) ([]sales.PaidBill, error) {
+	return device.FromTable(a.Device, func(t *sales.Table) []sales.PaidBill { return t.UntoldBills(justHeard) })
+}
+
+// ToldOf notes that the seller has been shown some paid bills.
+func (a Account) ToldOf(list []sales.PaidBill) error {
+	return a.edit(func(t *sales.Table) { t.ToldBills(list) })
 }
 
 func (a Account) oneBill(id string, find func(*sales.Table) *sales.Issued) (b Issued, err error) {

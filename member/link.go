@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"unicode"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -32,11 +33,21 @@ func Link(wallet, request string) string {
 func RequestIn(text string) (string, error) {
 	_, rest, isLink := strings.Cut(text, linkMark)
 	if !isLink {
-		return strings.TrimSpace(text), nil
-	} else if rest = strings.Join(strings.Fields(rest), ""); !strings.HasSuffix(rest, afarOption) { // mail breaks long lines
+		return withoutPunctuation(strings.TrimSpace(text)), nil
+	}
+	rest = strings.Join(strings.Fields(rest), "") // mail breaks long lines
+	if rest = withoutPunctuation(rest); !strings.HasSuffix(rest, afarOption) {
 		return "", protocol.Errorf(device.BadInvoice, "the link is cut short; have it sent again, and copy all of it")
 	}
 	return device.InvoicePrefix + rest, nil
+}
+
+// withoutPunctuation drops what a sentence has added to the end of a link, such as a full stop or a bracket.
+func withoutPunctuation(text string) string {
+	if link := strings.TrimRightFunc(text, func(r rune) bool { return unicode.IsPunct(r) || r == '>' }); strings.HasSuffix(link, afarOption) {
+		return link
+	}
+	return text
 }
 
 var walletMemo = []byte("wallet")
@@ -74,16 +85,35 @@ func walletIn(t *sales.Table) string {
 // Ask asks the committee whether any of the account's devices has paid a draft that came from afar, and reports whether it
 // answered. The draft's age then casts no doubt on it. Any other draft, and one that gets no answer, stays as Read made it.
 func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered bool) {
-	if !d.Afar || a.fetchParts(ctx, c, d.Bill) != nil {
+	if d.asked = true; !d.Afar || a.fetchParts(ctx, c, d.Bill) != nil {
 		return false
 	}
 	undated := d.Bill
 	undated.Made = 0
 	unpaid, err := a.Device.Unpaid(undated)
 	if err == nil {
-		d.Unpaid = unpaid
+		d.Unpaid, d.answered, d.unheard = unpaid, true, false
 	}
 	return err == nil
+}
+
+// askUnlessAsked leaves time for the payment, even if the committee is silent.
+func (a Account) askUnlessAsked(ctx context.Context, c *client.Client, d *Draft) {
+	if d.Afar && !d.asked {
+		ctx, cancel := client.Patiently(ctx, client.FetchTimeout)
+		defer cancel()
+		a.Ask(ctx, c, d)
+	}
+}
+
+// hasOtherPayers reports whether the account had another device that could pay when this one last read it, or may have had.
+// A link reaches them all at once, so even a new one may have been paid.
+func (a Account) hasOtherPayers() bool {
+	heard, err := a.Device.LastHeard()
+	self := a.Device.Identity().Device
+	return err != nil || heard.Account != nil && slices.ContainsFunc(heard.Account.Devices, func(d protocol.DeviceView) bool {
+		return d.Device != self && !d.ReceiveOnly && !d.Lost
+	})
 }
 
 // fetchParts reads what the table lacks of the statement since a bill was made, and keeps the payments of that bill.

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -24,6 +23,9 @@ type Draft struct {
 	// NoteCut says that the request has a longer note than its payment has room for. The member must be told.
 	NoteCut bool
 	Afar    bool // it came as a Link, so Ask before paying it
+
+	asked, answered bool // Ask has been called, and has had the committee's word
+	unheard         bool // see Unheard
 }
 
 // Read drafts the payment that a payto URI or a Link asks for. That of a standing request has its note and till as the reference. It needs no network.
@@ -39,6 +41,7 @@ func (a Account) Read(text string) (Draft, error) {
 	draft.Payee, _ = a.Device.PayeeName(text) // a request can be paid without it
 	draft.Afar = draft.Single && strings.HasSuffix(text, afarOption)
 	draft.Unpaid, err = a.Device.Unpaid(draft.Bill)
+	draft.unheard = draft.Afar && (draft.Unsure || a.hasOtherPayers())
 	return draft, err
 }
 
@@ -84,6 +87,7 @@ type Paid struct {
 
 // Pay makes a payment once under a name. The same name and draft give the same answer again, and another draft fails with device.NameUsed.
 // With a client it first fetches any credit that the device lacks, as Client.Pay does. With nil it never touches the network.
+// With a client it also asks about a link, unless Ask has, and then has the payment confirmed, since until then neither the seller nor the account's other devices can know of it.
 func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d Draft) (paid Paid, err error) {
 	if d.Name = name; name.Text == "" {
 		return paid, protocol.Errorf(protocol.Malformed, "a payment needs a name")
@@ -94,40 +98,19 @@ func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d 
 	if c == nil {
 		paid.Paid, err = a.Device.Pay(d.Bill)
 	} else {
+		a.askUnlessAsked(ctx, c, &d)
 		paid.Paid, paid.Fetched, err = c.Pay(ctx, a.Device, d.Bill)
 	}
-	if err == nil {
-		paid.ID = fmt.Sprintf("%d:%d", a.Device.Identity().Device, paid.Seq)
+	if err != nil {
+		return paid, err
+	}
+	if d.Refund != (protocol.SpendID{}) {
+		_ = a.edit(func(t *sales.Table) { t.NoteRefund(d.Refund) }) // or else the bill has its event at the next sync
+	}
+	if paid.ID = fmt.Sprintf("%d:%d", a.Device.Identity().Device, paid.Seq); c != nil && d.answered {
+		err = a.HandOver(ctx, c, &paid)
 	}
 	return paid, err
-}
-
-// DraftRefund drafts a payment that names the original. An amount of 0 means all that is left.
-func (a Account) DraftRefund(original protocol.SpendID, amount protocol.Amount) (Draft, error) {
-	refunds, err := a.Device.Refunds(original)
-	d, most := Draft{Bill: refunds.Rest}, refunds.Rest.Amount
-	if d.Amount = cmp.Or(amount, most); err == nil && (most == 0 || amount > most) {
-		err = protocol.Errorf(device.OverRefund, "%s of payment %d:%d is left to refund; pay any more as a plain payment", most, original.Device, original.Seq)
-	}
-	return d, err
-}
-
-// DraftRefundAs is DraftRefund for one that may have been paid under a name already. Pay then repeats its answer.
-func (a Account) DraftRefundAs(name device.Name, original protocol.SpendID, amount protocol.Amount) (Draft, error) {
-	earlier, found, err := a.Device.PaidAs(name)
-	if err == nil && !found {
-		return a.DraftRefund(original, amount)
-	}
-	return Draft{Bill: device.Bill{To: earlier.To, Amount: cmp.Or(amount, earlier.Amount), Refund: original}}, err
-}
-
-// Refund is DraftRefundAs and Pay.
-func (a Account) Refund(ctx context.Context, c *client.Client, name device.Name, original protocol.SpendID, amount protocol.Amount) (Paid, error) {
-	d, err := a.DraftRefundAs(name, original, amount)
-	if err != nil {
-		return Paid{}, err
-	}
-	return a.Pay(ctx, c, name, d)
 }
 
 // Receipt returns the receipt of a payment that is not confirmed, or is one of the last few.

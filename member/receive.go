@@ -119,7 +119,7 @@ func verdictOn(taken sales.Taken) Verdict {
 		v.Outcome = OwnMoney
 	case v.Unasked:
 		v.Outcome = Unasked
-	case v.Sum != nil && v.Sum.Paid < v.Sum.Asked:
+	case v.Sum != nil && v.Sum.Paid < v.Sum.Asked && (v.Sum.Due > 0 || v.Sum.Pending > 0): // a discount leaves nothing due
 		v.Outcome = Partial
 	case v.Surplus():
 		v.Outcome = Surplus

@@ -8,21 +8,29 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// justNow is how long a member may still doubt that a payment went through, and make it again by mistake.
-const justNow = protocol.Period(time.Hour / time.Millisecond)
-
-// Repeats returns the payment that a bill seems to repeat, or nil. That is one of the same amount to the same payee within the last hour.
-// Its note and its request may differ, since a seller who saw no receipt makes a new request. It needs no network.
+// Repeats returns the payment that a bill seems to repeat, as sales.Table.Repeats finds it, or nil. It needs no network.
 func (a Account) Repeats(bill device.Bill) *sales.Payment {
-	found, _ := device.FromTable(a.Device, func(t *sales.Table) []*sales.Payment { // no payment fails for want of the question
-		found, _ := t.List(sales.Query{From: t.Wall.Add(-justNow), To: t.Wall.Add(justNow), Limit: 1, Effort: effort, PaidTo: &bill.To, Keep: func(p *sales.Payment) bool {
-			nextPart := p.Request != "" && p.Request == sales.FirstRef(bill.Ref)
-			return p.Kind == protocol.MovedBySpend && p.Amount == bill.Amount && p.RefundOf == bill.Refund && p.Status != sales.Refused && !nextPart
-		}})
-		return found
+	found, _ := device.FromTable(a.Device, func(t *sales.Table) *sales.Payment { // no payment fails for want of the question
+		return t.Repeats(protocol.Entry{To: bill.To, Amount: bill.Amount, Ref: bill.Ref, Refund: bill.Refund})
 	})
-	if len(found) == 0 {
-		return nil
-	}
-	return found[0]
+	return found
+}
+
+// OrderRepeats returns the payment that a new standing order's first seems to repeat, or nil. That is one to the same payee, with
+// the same amount or note, less than one period earlier. It may be from an order that was stopped, or that went with a lost device.
+func (a Account) OrderRepeats(s sales.Schedule, zone *time.Location) *sales.Payment {
+	found, _ := device.FromTable(a.Device, func(t *sales.Table) *sales.Payment {
+		first, err := time.ParseInLocation(time.DateOnly, s.First, zone)
+		if err != nil { // it starts today
+			first = t.Now.Std().In(zone)
+		}
+		since := protocol.TimeOf(s.PeriodBefore(first))
+		if since > t.Wall {
+			return nil
+		}
+		return t.LastPaid(s.To, since, func(p *sales.Payment) bool {
+			return p.RefundOf == protocol.SpendID{} && (p.Amount == s.Amount || s.Ref != "" && p.Note == s.Ref)
+		})
+	})
+	return found
 }

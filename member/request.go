@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
@@ -54,11 +55,13 @@ type Request struct {
 
 // Request makes a payto URI, and keeps what it asks for. It needs no network.
 func (a Account) Request(ask Asking) (r Request, err error) {
-	note, invoice := TidyNote(ask.Note), a.singleInvoice
+	note := TidyNote(ask.Note)
 	if r.Amount = ask.Amount; ask.Standing {
-		invoice = a.standingInvoice
+		r.Text, note, err = a.standingInvoice(ask.Amount, note)
+	} else {
+		r.Text, err = a.singleInvoice(ask.Amount, note)
 	}
-	if r.Text, err = invoice(ask.Amount, note); err != nil {
+	if err != nil {
 		return Request{}, err
 	}
 	r.Text = withNote(r.Text, note)
@@ -78,26 +81,40 @@ func (a Account) singleInvoice(amount protocol.Amount, note string) (string, err
 	return a.Device.InvoiceFor(amount, note)
 }
 
-func (a Account) standingInvoice(amount protocol.Amount, note string) (string, error) {
-	text, err := a.Device.StandingInvoice(amount)
-	if err = cmp.Or(err, a.PrintedNote().Check(note)); err != nil {
-		return "", err
+// standingInvoice also returns the note that the request is to have. A payer copies only that into its payment, so a till can
+// tell two prices apart by nothing else. If another code has the same note and another price, this one's gets a number: "#2 Fare".
+func (a Account) standingInvoice(amount protocol.Amount, wanted string) (text, note string, err error) {
+	text, err = a.Device.StandingInvoice(amount)
+	field, till := a.PrintedNote(), a.Device.Identity().Device
+	if err = cmp.Or(err, field.Check(wanted)); err != nil {
+		return "", "", err
 	}
-	till := a.Device.Identity().Device
-	shortNote := device.Fitting(note, till, 1) // all that a payer under version 1 of the rules can copy
-	if text += fmt.Sprintf("&%s=%d", TillOption, till); shortNote != note {
-		text += "&" + RulesOption + "=2"
-	}
+	var tooLong error
 	err = a.edit(func(t *sales.Table) {
-		// The price holds for whatever a payer makes of the note. Release 1.0.0 also drops its joiners.
-		for _, copied := range []string{note, shortNote, device.Fitting(withoutJoiners.Replace(note), till, 1)} {
-			t.Print(WithTill(copied, till), amount)
+		note = wanted
+		for n := 2; slices.ContainsFunc(copiesOf(note, till), func(ref string) bool { return t.PricedOtherwise(ref, amount) }); n++ {
+			note = strings.TrimSpace(fmt.Sprintf("#%d %s", n, wanted))
+		}
+		if tooLong = nil; field(note) != note {
+			tooLong = protocol.Errorf(protocol.TooLarge, "this device has printed a code with that note and another price, and there is no room to number it; shorten the note")
+			return
+		}
+		for _, ref := range copiesOf(note, till) {
+			t.Print(ref, amount)
 		}
 	})
-	if err != nil && note != "" { // as in Device.InvoiceFor
-		return "", err
+	if err = cmp.Or(err, tooLong); err != nil && (wanted != "" || amount != 0) { // as in Device.InvoiceFor
+		return "", "", err
 	}
-	return text, nil
+	if text += fmt.Sprintf("&%s=%d", TillOption, till); device.Fitting(note, till, 1) != note {
+		text += "&" + RulesOption + "=2"
+	}
+	return text, note, nil
+}
+
+// copiesOf returns the references that payers may make of a printed note. Under version 1 of the rules they copy only its start, and release 1.0.0 also drops its joiners.
+func copiesOf(note string, till protocol.DeviceID) []string {
+	return []string{WithTill(note, till), WithTill(device.Fitting(note, till, 1), till), WithTill(device.Fitting(withoutJoiners.Replace(note), till, 1), till)}
 }
 
 func withNote(request, note string) string {

@@ -25,7 +25,19 @@ func (w *world) trade(p *phone, s step) (said []string, err error) {
 	var bill member.Issued
 	switch s[1] {
 	case "bills":
-		bill, err = p.Issue(s.after("named"), s.amount(), "")
+		id := s.after("named")
+		if other, borrowed := strings.CutSuffix(id, "'s"); borrowed {
+			id = w.requests[other].Reference
+		}
+		bill, err = p.Issue(id, s.amount(), "")
+	case "reports":
+		list := fixture.Must(p.Untold(nil))
+		for _, b := range list {
+			said = append(said, b.ID, map[bool]string{true: "repeated"}[b.Repeated])
+		}
+		if !slices.Contains(s, "untold") {
+			err = p.ToldOf(list)
+		}
 	case "finds":
 		if bill, err = p.Issued(s[2]); w.requests[s[2]].Reference != "" {
 			bill, err = p.Issued(w.requests[s[2]].Reference)
@@ -40,12 +52,19 @@ func (w *world) trade(p *phone, s step) (said []string, err error) {
 			}
 			cursor, more = page.Cursor, page.Cursor != ""
 		}
-	case "opens":
+	case "opens", "offers":
 		draft := fixture.Must(p.Read(w.requests[s[2]].Text))
 		if slices.Contains(s, "online") {
 			require.True(w, p.Ask(w.Context(), w.client(), &draft))
 		}
 		said = []string{min(draft.Amount, draft.Most).String(), map[bool]string{true: "unsure"}[draft.Unsure]}
+		if s[1] == "offers" {
+			amount, err := draft.Payable(member.Offer{Amount: s.amount(), Part: slices.Contains(s, "part"), Unattended: slices.Contains(s, "unattended")})
+			if err != nil {
+				return nil, err
+			}
+			said = []string{amount.String()}
+		}
 	case "orders", "stops", "resumes", "honours":
 		return w.stand(p, s)
 	case "listens":
@@ -263,6 +282,9 @@ func TestALinkIsReadWholeOrNotAtAll(t *testing.T) {
 	require.True(t, strings.HasPrefix(bill.Link, "https://wallet.example/#bill/"), bill.Link)
 	draft := fixture.Must(w.phones["phone"].Read(bill.Link[:72] + "\r\n" + bill.Link[72:]))
 	require.Equal(t, []any{bill.Ref, protocol.Amount(240_00), "#bill/ & más <b>", "shop"}, []any{sales.FirstRef(draft.Ref), draft.Amount, draft.Note, draft.Payee})
+	for _, end := range []string{".", ").", ">,", "»"} {
+		require.Equal(t, draft, fixture.Must(w.phones["phone"].Read(bill.Link+end)))
+	}
 	for end := range bill.Link {
 		_, err := w.phones["phone"].Read(bill.Link[:end])
 		require.Equal(t, device.BadInvoice, protocol.CodeOf(err))

@@ -55,7 +55,7 @@ func (a Account) CheckOrder(s sales.Schedule, zone *time.Location) error {
 }
 
 func (a Account) checkPayable(s sales.Schedule) error {
-	return cmp.Or(CheckID(s.ID), a.Device.Check(device.Bill{To: s.To, Amount: s.Amount, Ref: s.Ref}))
+	return cmp.Or(CheckID(s.ID), a.Device.Check(device.Bill{To: s.To, Amount: s.Amount, Ref: s.Ref}), a.MayPay())
 }
 
 func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others int) (sales.Standing, error) {
@@ -65,7 +65,6 @@ func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others in
 	order.First = cmp.Or(s.First, today)
 	_, badFirst := time.Parse(time.DateOnly, order.First)
 	_, badLast := time.Parse(time.DateOnly, cmp.Or(s.Last, today))
-	self, _ := client.DeviceIn(t.LastHeard().Account, t.Device)
 	switch _, known := sales.Intervals[s.Every]; {
 	case !known:
 		return order, protocol.Errorf(BadSchedule, "a standing order is paid every day, week, fortnight, month, quarter or year")
@@ -75,8 +74,6 @@ func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others in
 		return order, protocol.Errorf(BadSchedule, "the first day must not be before today, %s; pay what is owed already as a plain payment", today)
 	case order.Day(0) == "":
 		return order, protocol.Errorf(BadSchedule, "the last day must not be before the first")
-	case self.ReceiveOnly:
-		return order, protocol.ReceiveOnly.Err()
 	case others >= MaxStanding:
 		return order, protocol.Errorf(protocol.TooLarge, "a device has at most %d standing orders; cancel one, or pay a batch instead", MaxStanding)
 	}
@@ -134,23 +131,15 @@ func (a Account) AfterSync(ctx context.Context, c *client.Client, r *client.Exch
 	} else if status, err := a.Device.Status(); err == nil {
 		r.Synced.Status = status
 	}
-	for _, s := range a.tellUnpaid() {
-		for _, try := range s.Tries {
-			if try.Refusal != protocol.OK {
-				paid = slices.DeleteFunc(paid, func(one Instalment) bool { return one.Seq == try.Seq })
-			}
-		}
-	}
-	return paid
+	a.tellUnpaid()
+	return slices.DeleteFunc(paid, func(one Instalment) bool { return a.Fates(device.Payment{Seq: one.Seq})[0].Problem() != nil })
 }
 
-// tellUnpaid makes the events of the orders that could not be paid, and returns all the orders. If it fails, the next sync tries again.
-func (a Account) tellUnpaid() []sales.Standing {
-	orders, err := a.Standing()
-	if err == nil {
+// tellUnpaid makes the events of the orders that could not be paid. If it fails, the next sync tries again.
+func (a Account) tellUnpaid() {
+	if orders, err := a.Standing(); err == nil {
 		_ = a.edit(func(t *sales.Table) { t.TellUnpaid(orders) })
 	}
-	return orders
 }
 
 // PayStanding pays each day of each standing order that has come, oldest first, and fetches any credit that it lacks.
@@ -175,11 +164,12 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 		if stuck[one.ID] || ctx.Err() != nil {
 			continue
 		}
-		refusal := a.payInstalment(&one, false)
+		pay := func() error { return a.payInstalment(&one, false) }
+		refusal := pay()
+		if client.DoesNotFit(refusal) && (!one.triedBefore || a.couldFetch(one.Amount)) {
+			_, refusal = c.WithCredit(ctx, ctx, a.Device, one.Amount, pay)
+		}
 		if client.DoesNotFit(refusal) {
-			if !one.triedBefore || a.couldFetch(one.Amount) {
-				_, _ = c.Fetch(ctx, a.Device, one.Amount) // the payment says whether that helped
-			}
 			refusal = a.payInstalment(&one, true)
 		}
 		if stuck[one.ID] = refusal != nil; one.Seq != 0 {
@@ -229,19 +219,24 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 
 // pay names the payment for its order, payee and day, and for how many before it came back.
 func (one *Instalment) pay(d *device.Device, bills []device.Bill) error {
-	name := fmt.Sprintf("\x00standing %q %s %s %d", one.ID, one.To, one.Day, one.try.Earlier)
-	if _, _, err := d.PaidAs(device.Name{Text: name}); protocol.CodeOf(err) == device.Bounced { // an earlier order of this name made it
+	name := fmt.Sprintf("\x00standing %q %s %s", one.ID, one.To, one.Day)
+	if one.try.Earlier > 0 {
+		name += fmt.Sprint(" ", one.try.Earlier)
+	}
+	earlier, found, err := d.PaidAs(device.Name{Text: name, Uncased: true})
+	switch code := protocol.CodeOf(err); {
+	case code == device.Bounced: // an earlier order of this name made it
 		one.try.Earlier++
 		return one.pay(d, bills)
-	}
-	saved, err := d.PayBatch(name, bills)
-	if protocol.CodeOf(err) == device.NameUsed { // an earlier order of this name has paid that day
+	case found && err == nil, code == device.NameUsed: // that day is paid, by an earlier order of this name or by a program that then died
+		one.try.Seq = earlier.Seq
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
-	if one.try.Seq = saved.Payments[0].Seq; saved.Repeated.IsZero() {
-		one.Seq = one.try.Seq
+	saved, err := d.PayBatch(name, bills)
+	if err == nil {
+		one.Seq, one.try.Seq = saved.Payments[0].Seq, saved.Payments[0].Seq
 	}
-	return nil
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
@@ -109,4 +110,16 @@ func TestAnOldTableBringsBackNoOrderAndPaysNoDayTwice(t *testing.T) {
 	office.memory.Rows = old
 	require.Equal(t, "milk", w.play(step{"office", "honours"}))
 	require.Equal(t, "unknown_standing_order", w.play(step{"office", "resumes", "rent"}))
+}
+
+func TestADayThatVersionTwoPaidUnderAnOrdersNameIsNotPaidAgain(t *testing.T) {
+	w := newWorld(t)
+	office, _ := w.payroll()
+	w.play(strings.Fields("office orders ben 10.00 every week named Rent"))
+	order := fixture.Must(office.Standing())[0]
+	fixture.Must(office.Device.PayBatch(fmt.Sprintf("\x00standing %q %s %s", order.ID, order.To, order.First), []device.Bill{{To: order.To, Amount: order.Amount}}))
+	w.live.Pass(time.Hour)
+	w.play(step{"office", "syncs"})
+	require.Empty(t, w.play(strings.Fields("office honours confirming")))
+	require.Zero(t, fixture.Must(office.Standing())[0].Due)
 }

@@ -121,7 +121,11 @@ func (w *world) pay(p *phone, s step) (said []string, err error) {
 		}
 		return nil, nil
 	}
-	paid, err := p.Pay(w.Context(), nil, s.name(), draft)
+	var signal *client.Client
+	if slices.Contains(s, "online") {
+		signal = w.client()
+	}
+	paid, err := p.Pay(w.Context(), signal, s.name(), draft)
 	if !paid.Repeated.IsZero() {
 		return []string{"repeated"}, err
 	} else if err == nil {

@@ -145,3 +145,40 @@ func TestLong_AWalletAsksAgainAboutALinkWhenPayIsPressed(t *testing.T) {
 	ada.inspectInBothLanguages("bill-paid-elsewhere", "See your history", "historial")
 	require.Len(t, c.Statement(ada.key.Account), 1)
 }
+
+func TestLong_TheWalletAsksAboutWhatWasPaidSinceItsScreenWasDrawn(t *testing.T) {
+	c := up(t)
+	ada, mill := readyMember(t, c, "Ada", 400_00), c.OpenAccount("Mill", 0).Account
+	ada.draft(mill, "12.50", "")
+	ada.See("Pay 12.50")
+	ada.Eval(`async () => (await (await import("/common/core.js")).call("pay", { account: "` + mill.String() + `", amount: 1250, attempt: "another tab's" })).id`)
+	ada.Press("Pay 12.50")
+	ada.See("You already paid them 12.50")
+	ada.Press("Cancel", "Pay", "Standing orders", "New standing order")
+	ada.Type("Account number", mill.String())
+	ada.Type("Amount", "12.50")
+	ada.Press("Continue")
+	ada.See("You already paid them 12.50", "Start, and pay again")
+	ada.Inspect("standing-order-again")
+	ada.Press("Choose a later first day", "Back", "Back", "Back")
+	ada.allConfirmed()
+	ada.wantSpends(12_50)
+}
+
+func TestLong_ALinkThatWasOpenedWithSignalIsNotPaidWithoutAWarningOnceSignalHasGone(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada", 400_00)
+	till := c.AddDevice(c.OpenAccount("Mill", 0).Account, "", 1_00)
+	c.AddDevice(ada.key.Account, "Tablet", 1_00)
+	ada.Until("it to hear of the tablet", `async () => (await import("/wallet/sync.js")).sync({ read: true }).then(() => true)`)
+	ada.Page = ada.phone.Open(own.Link(ada.Eval(`() => location.origin + location.pathname`), fixture.Must(till.Invoice(5_00))) + ".")
+	ada.See("Pay 5.00")
+	require.NotContains(t, ada.Text(), "cannot tell")
+	ada.phone.SetOnline(false)
+	ada.Press("Pay 5.00")
+	ada.See("cannot tell whether you have paid it")
+	ada.Press("Pay 5.00", "Done")
+	ada.phone.SetOnline(true)
+	ada.allConfirmed()
+	ada.wantSpends(5_00)
+}

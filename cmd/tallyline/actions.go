@@ -108,7 +108,11 @@ func (c actionCommand) command() *cobra.Command {
 		} else if c.kind == protocol.WriteOff {
 			return s.named(action)
 		}
-		return s.order(action)
+		result, err := s.order(action)
+		if err == nil && c.kind == protocol.ReportLost {
+			warnOfLostOrders()
+		}
+		return result, err
 	})
 }
 

@@ -102,8 +102,11 @@ func (p *payer) payBatch(d *device.Device, path string, preview bool) (cli.Resul
 	if b.Total, b.Preview = member.TotalOf(bills), preview; preview {
 		saved.Batch, err = d.CheckBatch(bills)
 	} else {
-		err = p.withCredit(d, b.Total, &saved.Remaining, func(s *session) (fetched bool, err error) {
-			saved, err = member.Account{Device: d}.PayBatch(s.ctx, s.Client, p.id, bills)
+		err = p.withCredit(d, b.Total, func(s *session) (fetched bool, err error) {
+			own := member.Account{Device: d}
+			if saved, err = own.PayBatch(s.ctx, s.Client, p.id, bills); err == nil && saved.Fetched {
+				own.HandOverBatch(s.ctx, s.Client, &saved)
+			}
 			return saved.Fetched, err
 		})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -112,6 +113,9 @@ func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 		}
 	}
 	result, err := a.add(s)
+	if err == nil && len(a.Replaces) > 0 {
+		warnOfLostOrders()
+	}
 	if err != nil || !a.all {
 		return result, err
 	}
@@ -294,7 +298,7 @@ func retireCommand() *cobra.Command {
 			return nil, err
 		}
 		status, err := s.device.Status()
-		return retired{id.Account, id.Device, waiting, status.Dropped, status.Dropped && status.Saved > 0 || status.Saved > status.Confirmed, noticesOf(s.device)}, err
+		return retired{id.Account, id.Device, waiting, runningOrders(s.device), status.Dropped, status.Dropped && status.Saved > 0 || status.Saved > status.Confirmed, noticesOf(s.device)}, err
 	})
 }
 
@@ -302,6 +306,7 @@ type retired struct {
 	Account protocol.AccountID `json:"account"`
 	Device  protocol.DeviceID  `json:"device"`
 	Waiting int                `json:"receipts_waiting,omitzero"`
+	Ended   []sales.Standing   `json:"standing_ended,omitempty"`
 	// dropped is as in device.Status, and unconfirmed says that the ledger may lack some of its payments for good.
 	dropped, unconfirmed bool
 	notices
@@ -313,6 +318,7 @@ func (r retired) Text(w io.Writer) {
 		place = "The committee had lost it, so nothing was freed. If its key was added again, to any account, report it lost there."
 	}
 	fmt.Fprintf(w, "Retired device %d of account %s. %s\n", r.Device, r.Account, place)
+	printEnded(w, r.Ended)
 	if r.unconfirmed {
 		fmt.Fprintln(w, "Some of its payments are not confirmed, and their payees may never be paid. Keep its folder, and show `tallyline payments` to the stewards.")
 	}

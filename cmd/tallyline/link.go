@@ -8,7 +8,6 @@ import (
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/member"
-	"ferrowmere.coop/tallyline/protocol"
 )
 
 // askAbout asks whether a bill's link has been paid.
@@ -18,15 +17,6 @@ func (p *payer) askAbout(d *device.Device, request *member.Draft) {
 			p.answered = member.Account{Device: d}.Ask(ctx, c, request)
 		})
 	}
-}
-
-// handOver has a link's payment confirmed, since until then neither its seller nor the account's other devices can know of it.
-func (p *payer) handOver(d *device.Device, remaining *protocol.Amount) {
-	p.ifSignal(d, func(ctx context.Context, c *client.Client) {
-		if synced, err := c.Sync(ctx, d, 0); err == nil { // or else the next sync does it
-			*remaining = synced.Remaining
-		}
-	})
 }
 
 // ifSignal runs a job that a payment can do without. It ends that as soon as no node can be reached.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -124,23 +125,30 @@ func readRequest(d *device.Device, payee string) (r member.Draft, err error) {
 	return r, err
 }
 
-// amountToPay returns the amount that was typed after the request, or else the request's own if that is known to be due.
-func amountToPay(r member.Draft, args []string, part bool) (protocol.Amount, error) {
-	switch {
-	case len(args) == 2:
-		amount, err := protocol.ParseAmount(args[1])
-		if err == nil && r.Amount != 0 && (amount > r.Amount || amount < min(r.Amount, r.Most) && !part) {
-			err = cli.Errorf(protocol.BadAmount, "the request is for %s, not %s; ask the payee for a new one, or pay less with --part", r.Amount, amount)
-		}
-		return amount, err
-	case r.Amount != 0 && (!r.Unsure || r.Most == 0):
-		return r.Amount, nil
-	case r.Unsure && r.Earlier == 0:
-		return 0, cli.Usagef("this request for %s was made %s, and another device may have paid some of it since; say how much to pay", r.Amount, ago(r.Made))
-	case r.Unsure && r.Most > 0:
-		return 0, cli.Errorf(device.AlreadyPaid, "%s of this bill is paid already, and at most %s is left; ask the payee what is due, and say how much to pay", r.Earlier, r.Most)
+// amountToPay offers the amount that was typed after the request, if any, and words a refusal for the command line.
+func amountToPay(r member.Draft, args []string, part bool) (amount protocol.Amount, err error) {
+	if amount, err = typedAmount(args); err != nil {
+		return 0, err
 	}
-	return 0, cli.Usagef("say how much to pay, like 12.50")
+	amount, err = r.Payable(member.Offer{Amount: amount, Part: part})
+	switch code := protocol.CodeOf(err); {
+	case code == protocol.BadAmount:
+		err = cli.Errorf(code, "%v; ask the payee for a new one, or pay less with --part", err)
+	case code == member.AmountNeeded && r.Amount != 0:
+		err = cli.Usagef("this request for %s was made %s, and %v", r.Amount, ago(r.Made), err)
+	case code == member.AmountNeeded:
+		err = cli.Usagef("%v", err)
+	}
+	return amount, err
+}
+
+// typedAmount returns a command's second argument, or 0 if it has none.
+func typedAmount(args []string) (protocol.Amount, error) {
+	if len(args) < 2 {
+		return 0, nil
+	}
+	amount, err := protocol.ParseAmount(args[1])
+	return amount, cmp.Or(err, (&protocol.Entry{Amount: amount}).Check())
 }
 
 type paid struct {
@@ -207,15 +215,6 @@ func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() 
 	}, d.Release)
 }
 
-// problemOf says why one of the device's payments will not reach its payee, if it knows that.
-func problemOf(d *device.Device, seq uint64) error {
-	made, _ := d.Payments()
-	if i := slices.IndexFunc(made, func(p device.Payment) bool { return p.Seq == seq }); i >= 0 && made[i].Problem() != nil {
-		return verdict{made[i].Problem()}
-	}
-	return nil
-}
-
 func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Draft, error)) (device.Paid, error) {
 	bill, err := draft()
 	if err != nil {
@@ -225,38 +224,34 @@ func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Dr
 	if p.fetch {
 		bill.Wanted = p.cmd.Context() // the session's own context is cancelled by its timeout too
 	}
-	err = p.withCredit(d, bill.Amount, &saved.Remaining, func(s *session) (fetched bool, err error) {
-		saved, err = member.Account{Device: d}.Pay(s.ctx, s.Client, name, bill)
+	own := member.Account{Device: d}
+	err = p.withCredit(d, bill.Amount, func(s *session) (fetched bool, err error) {
+		if saved, err = own.Pay(s.ctx, s.Client, name, bill); err == nil && saved.Fetched && !p.answered {
+			err = own.HandOver(s.ctx, s.Client, &saved) // which also puts the grant back to its usual size
+		}
 		return saved.Fetched, err
 	})
-	if err == nil && p.answered && !saved.Fetched {
-		p.handOver(d, &saved.Remaining)
+	if err == nil && p.answered && !p.fetch { // Pay had no client with which to do this
+		p.ifSignal(d, func(ctx context.Context, c *client.Client) { err = own.HandOver(ctx, c, &saved) })
 	}
-	if err == nil && (saved.Fetched || p.answered) {
-		err = problemOf(d, saved.Seq)
+	if err != nil && saved.ID != "" {
+		err = verdict{err}
 	}
 	return saved.Paid, err
 }
 
-// withCredit calls pay with a session, which has a client only with --fetch. After a fetch it syncs, and corrects what is remaining.
-func (p *payer) withCredit(d *device.Device, amount protocol.Amount, remaining *protocol.Amount, pay func(*session) (fetched bool, _ error)) (err error) {
+// withCredit calls pay with a session, which has a client only with --fetch. If the payment does not fit, it says where the credit is.
+func (p *payer) withCredit(d *device.Device, amount protocol.Amount, pay func(*session) (fetched bool, _ error)) (err error) {
 	id, fetched := d.Identity(), false
 	s := &session{ctx: p.cmd.Context(), flags: &accessFlags{device: folderOf(p.cmd), timeout: p.timeout}, device: d, keys: []ed25519.PrivateKey{id.Key}, account: id.Account}
 	if !p.fetch {
 		_, err = pay(s)
 	} else {
 		_, err = s.talk(s.ctx, d.Roster(), func() (_ cli.Result, err error) {
-			if fetched, err = pay(s); !fetched {
-				return nil, err
-			} else if err != nil {
-				_, _ = s.readAccount() // to say where the credit is
-				return nil, err
+			if fetched, err = pay(s); fetched && client.DoesNotFit(err) {
+				_, _ = s.readAccount() // the refusal stands without it
 			}
-			// The usual sync puts the grant back to its usual size. Its failure is not the payment's.
-			if r, err := s.refresh(client.Routine, nil); err == nil {
-				*remaining = r.Synced.Remaining
-			}
-			return nil, nil
+			return nil, err
 		})
 	}
 	if client.DoesNotFit(err) {
@@ -300,12 +295,9 @@ answers none, or that device cannot pay, it is the account's oldest that can.`,
 			return nil, err
 		}
 		return payer.pay(d, []any{original}, args[1:], func() (member.Draft, error) {
-			var amount protocol.Amount
-			if len(args) == 2 {
-				amount, _ = protocol.ParseAmount(args[1]) // pay has checked it
-				if err := (&protocol.Entry{Amount: amount}).Check(); err != nil {
-					return member.Draft{}, err
-				}
+			amount, err := typedAmount(args)
+			if err != nil {
+				return member.Draft{}, err
 			}
 			return member.Account{Device: d}.DraftRefundAs(device.Name{Text: payer.id}, original, amount)
 		})

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,19 +48,29 @@ No other device knows of the order, so run "tallyline sync" daily, or "tallyline
 		} else if s.Amount, err = protocol.ParseAmount(args[1]); err != nil {
 			return nil, err
 		}
-		order, repeated, err := member.Account{Device: d}.Order(s, time.Local)
-		return standingAdded{order, repeated}, err
+		own := member.Account{Device: d}
+		var added standingAdded
+		if added.Standing, added.Repeated, err = own.Order(s, time.Local); err == nil && !added.Repeated {
+			if earlier := own.OrderRepeats(added.Schedule, time.Local); earlier != nil {
+				added.PaidLately = earlier.ID
+			}
+		}
+		return added, err
 	})
 }
 
 type standingAdded struct {
 	sales.Standing
-	Repeated bool `json:"repeated,omitzero"`
+	Repeated   bool   `json:"repeated,omitzero"`
+	PaidLately string `json:"paid_lately,omitzero"` // the payment that its first seems to repeat
 }
 
 func (s standingAdded) Text(w io.Writer) {
 	if s.Repeated {
 		fmt.Fprintln(w, "This device has that standing order already. Nothing was added.")
+	}
+	if s.PaidLately != "" {
+		fmt.Fprintf(w, "Warning: payment %s paid them less than a %s before this order's first day. If that covers the same period, cancel the order before the next sync, and add it with a later --first.\n", s.PaidLately, s.Every)
 	}
 	if s.Next != "" {
 		fmt.Fprintf(w, "This device pays %s to %s every %s. It makes the next payment when it first syncs on or after %s.\n", s.Amount, named(s.Name, s.To), s.Every, s.Next)
@@ -112,4 +124,21 @@ func printOverdue(w io.Writer, orders []sales.Standing) {
 		why := cmp.Or(whyUnpaid[o.Why], fmt.Sprintf("the last try failed with %s; each sync tries again", o.Why))
 		fmt.Fprintf(w, "Not paid yet: the standing order %q has %s of %s due, since %s: %s.\n", o.ID, counted(o.Due, "payment"), o.Amount, o.Next, why)
 	}
+}
+
+// runningOrders lists the device's orders that have days left to pay.
+func runningOrders(d *device.Device) []sales.Standing {
+	orders, _ := member.Account{Device: d}.Standing() // the device has retired, with or without this
+	return slices.DeleteFunc(orders, func(o sales.Standing) bool { return o.Next == "" })
+}
+
+func printEnded(w io.Writer, orders []sales.Standing) {
+	for _, o := range orders {
+		fmt.Fprintf(w, "Its standing order %q has ended: %s to %s every %s. To go on, add it on another device, from %s.\n", o.ID, o.Amount, named(o.Name, o.To), o.Every, o.Next)
+	}
+}
+
+// warnOfLostOrders cannot name any, since only a device itself knows its orders.
+func warnOfLostOrders() {
+	slog.Warn("any standing orders on a lost device end with it; look in the statement for what it paid, and add them again")
 }

@@ -224,5 +224,8 @@ func printPaidBills(w io.Writer, bills []sales.PaidBill) {
 			what = "Bill " + bill.ID
 		}
 		fmt.Fprintf(w, "%s is paid: %s, by payment %s.\n", what, bill.Paid, strings.Join(bill.Payments, " and "))
+		if bill.Repeated {
+			fmt.Fprintln(w, "An earlier sync may have said so, so count it once.")
+		}
 	}
 }

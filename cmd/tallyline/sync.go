@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -72,7 +73,7 @@ func syncCommand() *cobra.Command {
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)
 		}
 		result := syncResult{
-			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: r.Bills, Standing: standing,
+			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: untoldBills(cmd, s.device, r.Bills), Standing: standing,
 			Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil && !r.Account.SalesOnly {
@@ -84,6 +85,25 @@ func syncCommand() *cobra.Command {
 		result.notices = noticesOf(s.device)
 		return result, nil
 	})
+}
+
+// untoldBills lists the paid bills that no sync has printed yet. They count as told only once the command has printed its answer.
+func untoldBills(cmd *cobra.Command, d *device.Device, justHeard []sales.PaidBill) []sales.PaidBill {
+	own := member.Account{Device: d}
+	unlock, err := takeTurn(filepath.Join(folderOf(cmd), "running-sync"))
+	if err != nil {
+		return nil // the next sync lists them
+	}
+	list, err := own.Untold(justHeard)
+	if err != nil || len(list) == 0 {
+		unlock()
+		return nil
+	}
+	cmd.PostRun = func(*cobra.Command, []string) {
+		defer unlock()
+		_ = own.ToldOf(list) // or else they come again, marked as repeated
+	}
+	return list
 }
 
 // waitOutRush keeps a sync's appointments for as long as there is a rush.

@@ -3,7 +3,6 @@ package sales
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"iter"
 	"maps"
 	"math"
@@ -58,6 +57,9 @@ func (t *Table) Request(ref string, amount protocol.Amount, note string) (taken 
 	for range t.store.Ascend(ordered.Prefix(billKey(t.Account, FirstRef(ref)))) {
 		return true
 	}
+	if t.Issued(FirstRef(ref)) != nil { // a bill outlives its request's row, and is found by its name or its reference
+		return true
+	}
 	t.editBill(t.Account, FirstRef(ref), func(b *bill) { b.asked, b.note, b.after = amount, note, t.lostVersion })
 	return false
 }
@@ -69,6 +71,11 @@ func (t *Table) Print(ref string, price protocol.Amount) {
 			b.prices = slices.Insert(b.prices, i, price)
 		}
 	})
+}
+
+// PricedOtherwise reports whether a standing request with that reference has been printed for any other price, or for none.
+func (t *Table) PricedOtherwise(ref string, price protocol.Amount) bool {
+	return slices.ContainsFunc(t.bill(t.Account, ref).prices, func(printed protocol.Amount) bool { return printed != price })
 }
 
 // priceFor returns the least price that is not below an amount, or else the highest. It is 0 if any amount will do.
@@ -149,6 +156,8 @@ type Tally struct {
 	Parts   int             `json:"parts"`
 	Due     protocol.Amount `json:"due"`
 }
+
+func (t Tally) held() protocol.Amount { return t.Paid + t.Pending }
 
 // inParts reports whether the bill was not paid exactly and in one payment.
 func (t Tally) inParts() bool { return t.Asked > 0 && (t.Parts != 1 || t.Paid+t.Pending != t.Asked) }
@@ -283,6 +292,9 @@ func (t *Table) Collect(ref string, asked protocol.Amount) Collected {
 	}
 	asked = max(asked, b.asked)
 	c := Collected{Tally: tally(t.lessRefunds(believed(parts, asked)), asked), Ref: ref, Note: b.note, Round: lastRound(parts)}
+	if issued := t.lastSaid(ref); issued != nil && issued.Asked > 0 {
+		c.Tally = t.reckon(*issued).tally()
+	}
 	for i := range parts {
 		c.Payments = append(c.Payments, t.describe(parts[i].Sale, t.judge(parts[i].Sale)))
 		parts[i].progress = Saved // payers count every part as paid, even a refused or refunded one
@@ -291,6 +303,20 @@ func (t *Table) Collect(ref string, asked protocol.Amount) Collected {
 		c.Round++
 	}
 	return c
+}
+
+// paidWithout reports whether a bill is paid, or soon may be, without one of its payments. A refund of some of a paid bill does not open it again.
+func (t *Table) paidWithout(id string, amount protocol.Amount, sum Collected) bool {
+	if issued := t.lastSaid(sum.Ref); issued != nil && issued.Asked > 0 {
+		b := t.reckon(*issued)
+		b.Payments = slices.DeleteFunc(b.Payments, func(p Transfer) bool { return p.ID == id })
+		return b.covered()
+	}
+	// Nothing says when a plain request's refunds were made. But one that had to be paid again has begun a new round.
+	parts := t.income(sum.Ref)
+	others := slices.DeleteFunc(sinceRound(lastRound(parts), parts), func(p part) bool { return p.ID() == id })
+	had, kept := tally(others, 0).held(), tally(t.lessRefunds(others), 0).held()
+	return sum.held()-amount >= sum.Asked || had >= sum.Asked && had-kept < sum.Asked
 }
 
 // Count notes that the seller is being told of some parts of a bill, so that their receipts buy no goods again.
@@ -386,39 +412,4 @@ func (t *Table) OpenBills() []OpenBill {
 		look(s.To, FirstRef(s.Ref))
 	}
 	return slices.SortedFunc(maps.Keys(found), func(a, b OpenBill) int { return cmp.Or(cmp.Compare(a.Ref, b.Ref), cmp.Compare(a.To, b.To)) })
-}
-
-// A PaidBill is one of this device's requests that is paid for good, though it has not been shown every receipt.
-type PaidBill struct {
-	ID       string          `json:"id,omitzero"` // the seller's own name for it, if any
-	Ref      string          `json:"ref"`         // as FirstRef gives it
-	Asked    protocol.Amount `json:"asked"`
-	Paid     protocol.Amount `json:"paid"`
-	Payments []string        `json:"payments"`
-}
-
-func (t *Table) paidBill(ref string) (b PaidBill, ok bool) {
-	asked := t.bill(t.Account, ref).asked
-	parts := believed(t.income(ref), asked)
-	b.Ref, b.Asked = ref, tally(parts, asked).Asked
-	if issued := t.lastSaid(ref); issued != nil && issued.ID != ref {
-		b.ID = issued.ID
-	}
-	for _, p := range t.lessRefunds(parts) {
-		if p.progress == Confirmed {
-			b.Paid, b.Payments, ok = b.Paid+p.amount, append(b.Payments, p.ID()), ok || !p.Has(Shown)
-		}
-	}
-	return b, ok && b.Paid >= max(1, b.Asked)
-}
-
-// PaidBills lists all that the table has, oldest first.
-func (t *Table) PaidBills() (list []PaidBill) {
-	for _, ref := range t.bills(fmt.Appendf(keyOf(byBill, uint64(t.Account)), "till-%d-", t.Device)) {
-		if b, ok := t.paidBill(ref); ok {
-			list = append(list, b)
-		}
-	}
-	slices.SortStableFunc(list, func(a, b PaidBill) int { return cmp.Compare(BilledSince(a.Ref), BilledSince(b.Ref)) })
-	return list
 }

@@ -66,7 +66,7 @@ type Transfer struct {
 	RefundOf string              `json:"refund_of,omitzero"`
 
 	line  Line            // where it was confirmed, if it was
-	early protocol.Amount // what was refunded of it while its bill was unpaid, and so had to be paid again
+	early protocol.Amount // what was refunded of it as a part or as an excess, and so no longer counts towards its bill
 }
 
 func (b *Issued) walk(c *codec.Codec) {
@@ -125,9 +125,9 @@ func (t *Table) lastSaid(ref string) *Issued {
 	return nil
 }
 
-// Issue makes a bill of one of the device's requests, under a name unless that is empty. It does nothing if there is such a bill.
+// Issue makes a bill of one of the device's requests, under a name unless that is empty. It does nothing if a bill has that name or that request.
 func (t *Table) Issue(id, ref string, asked protocol.Amount) *Issued {
-	if t.Issued(cmp.Or(id, ref)) == nil {
+	if t.Issued(cmp.Or(id, ref)) == nil && t.lastSaid(ref) == nil {
 		t.Ask(t.Account, ref, asked, "")
 		b := &Issued{ID: cmp.Or(id, ref), State: IsOpen, Asked: asked, Due: asked, Note: t.bill(t.Account, ref).note, Made: max(0, t.Now), Ref: ref}
 		t.fileIssued(b)

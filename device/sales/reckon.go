@@ -1,6 +1,7 @@
 package sales
 
 import (
+	"cmp"
 	"slices"
 
 	"ferrowmere.coop/tallyline/device/ordered"
@@ -31,7 +32,8 @@ func (t *Table) reckon(b Issued) *Issued {
 		p.State, p.Why = t.stageOfOld(p.line)
 	}
 	b.Payments = append(b.Payments, payments...)
-	b.noteEarlyRefunds(known)
+	b.replay(t.othersRefunds(parts), known)
+	b.sortRefunds(known)
 	b.addUp()
 	return &b
 }
@@ -68,17 +70,96 @@ func (t *Table) paidBeforeLoss() (refs []string) {
 	return refs
 }
 
-// noteEarlyRefunds records the refunds of parts that were made while the payments known until now did not cover the bill.
-// Such a refund gives back a part, and any other is a discount. Nothing else tells the two apart afterwards.
-func (b *Issued) noteEarlyRefunds(known map[string]Transfer) {
+// sortRefunds records which refunds gave back money that no longer counts towards the bill: a part, while the payments known until now did
+// not cover the bill, or an excess. Any other is a discount, until as much as was asked is paid back. Nothing else tells them apart afterwards.
+func (b *Issued) sortRefunds(known map[string]Transfer) {
 	before := Issued{Asked: b.Asked, Payments: slices.DeleteFunc(slices.Clone(b.Payments), func(p Transfer) bool { return known[p.spend()].ID == "" })}
-	if worth, paidBack := before.worth(); worth[IsConfirmed]+worth[IsAccepted]+worth[IsPending] < b.enough() {
-		for i, p := range b.Payments {
-			if p.Amount < b.enough() && p.State != IsRefused && !(paidBack && p.Refunded == p.Amount) {
-				b.Payments[i].early = p.Refunded
-			}
+	for i, p := range before.Payments {
+		before.Payments[i].Refunded = min(p.Refunded, known[p.spend()].Refunded)
+	}
+	_, wasPaidBack := before.worth()
+	wasCovered, excess := before.covered(), -b.Asked
+	for i := range b.Payments {
+		p := &b.Payments[i]
+		switch {
+		case wasCovered || p.Amount >= b.enough() || p.State == IsRefused:
+		case wasPaidBack: // by its earlier refunds, which stand
+			p.early += max(0, p.Refunded-known[p.spend()].Refunded)
+		default:
+			p.early = p.Refunded
+		}
+		if p.good() {
+			excess += p.Amount - min(p.early, p.Refunded)
 		}
 	}
+	if b.Asked == 0 || !b.covered() {
+		return
+	}
+	for i, p := range b.Payments {
+		if late := p.Refunded - p.early; p.good() && late > 0 && late <= excess {
+			b.Payments[i].early, excess = p.Refunded, excess-late
+		}
+	}
+}
+
+func (p Transfer) good() bool { return p.State == IsConfirmed || p.State == IsAccepted }
+
+// othersRefunds lists the confirmed refunds of some parts that the account's other devices have made, in the ledger's order.
+func (t *Table) othersRefunds(parts []part) (refunds []*Sale) {
+	if len(parts) < 2 { // their order then changes nothing
+		return nil
+	}
+	for _, p := range parts {
+		refunds = append(refunds, t.refundsOf(p.SpendID, func(r *Sale) bool {
+			return r.To != t.Account && r.Device != t.Device && t.judge(r).Progress == Confirmed
+		})...)
+	}
+	slices.SortStableFunc(refunds, func(a, b *Sale) int { return cmp.Compare(a.Line.Stamp.Height, b.Line.Stamp.Height) })
+	return refunds
+}
+
+// replay brings known up to what the device would have known if it had heard of each of some refunds at once, and not together with later payments.
+func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
+	refunded := map[string]protocol.Amount{}
+	for _, r := range refunds {
+		refunded[spendName(r.Refund)] += r.Amount
+		then := Issued{Asked: b.Asked}
+		for _, p := range b.Payments {
+			if was, had := known[p.spend()]; had || p.line != (Line{}) && p.line.Stamp.Height <= r.Line.Stamp.Height {
+				p.Refunded = min(p.Refunded, max(was.Refunded, refunded[p.spend()]))
+				then.Payments, known[p.spend()] = append(then.Payments, p), Transfer{ID: p.ID, Refunded: was.Refunded}
+			}
+		}
+		then.sortRefunds(known)
+		for _, p := range then.Payments {
+			known[p.spend()] = p
+		}
+		for i, p := range b.Payments {
+			b.Payments[i].early = known[p.spend()].early
+		}
+	}
+}
+
+// covered reports whether the bill is paid, if the payments that are pending turn out to be good.
+func (b *Issued) covered() bool {
+	worth, _ := b.worth()
+	return worth[IsConfirmed]+worth[IsAccepted]+worth[IsPending] >= b.enough()
+}
+
+// tally is the bill as a seller at a counter is shown it, with the refunds taken off.
+func (b *Issued) tally() Tally {
+	sum := Tally{Asked: b.Asked}
+	for _, p := range b.Payments {
+		if p.State == IsPending {
+			sum.Pending, sum.Parts = sum.Pending+p.Amount-p.Refunded, sum.Parts+1
+		} else if p.State != IsRefused {
+			sum.Paid, sum.Parts = sum.Paid+p.Amount-p.Refunded, sum.Parts+1
+		}
+	}
+	if !b.covered() {
+		sum.Due = max(0, sum.Asked-sum.held())
+	}
+	return sum
 }
 
 func (b *Issued) enough() protocol.Amount { return max(1, b.Asked) }

@@ -31,7 +31,9 @@ type Refundable struct {
 	From protocol.AccountID
 	protocol.Entry
 	Refunded protocol.Amount
-	Date     protocol.Time
+	// LastRefund is the number of this device's latest refund of it, or 0.
+	LastRefund uint64
+	Date       protocol.Time
 	// Since is a time before which no device of the account had it in hand.
 	Since protocol.Time
 }
@@ -52,7 +54,13 @@ func (t *Table) Refundable(id protocol.SpendID) (r Refundable, err error) {
 	if best == nil {
 		return r, err
 	}
-	r = Refundable{From: best.From, Entry: best.Entry, Date: protocol.Time(best.Date * 1000), Refunded: t.paidBack(t.refundsOf(id, func(s *Sale) bool { return s.To == best.From }))}
+	refunds := t.refundsOf(id, func(s *Sale) bool { return s.To == best.From })
+	r = Refundable{From: best.From, Entry: best.Entry, Date: protocol.Time(best.Date * 1000), Refunded: t.paidBack(refunds)}
+	for _, s := range refunds {
+		if s.Device == t.Device {
+			r.LastRefund = max(r.LastRefund, s.Seq)
+		}
+	}
 	if t.judge(best).Listed {
 		if r.Since = best.Line.At; NamedIn(&best.Entry) == 0 { // another device may have called it good, and refunded it, long before it was confirmed
 			r.Since = min(r.Since, best.GrantedAt)
@@ -61,4 +69,11 @@ func (t *Table) Refundable(id protocol.SpendID) (r Refundable, err error) {
 		r.Since = best.GrantedAt
 	}
 	return r, nil
+}
+
+// NoteRefund has the bill of a payment reviewed, now that the device has refunded it. Until a sync, only the log has that refund.
+func (t *Table) NoteRefund(original protocol.SpendID) {
+	for s := range t.under(spendKey(byNumber, original)...) {
+		t.noteBill(s)
+	}
 }

@@ -42,6 +42,13 @@ func (s Schedule) Day(n int) string {
 	return ""
 }
 
+// PeriodBefore returns the start of the first day that is less than one period before another.
+func (s Schedule) PeriodBefore(day time.Time) time.Time {
+	step := Intervals[s.Every]
+	month := time.Date(day.Year(), day.Month()-time.Month(step.months), 1, 0, 0, 0, 0, day.Location())
+	return month.AddDate(0, 0, min(day.Day(), month.AddDate(0, 1, -1).Day())-step.days)
+}
+
 // A Standing order is a Schedule, with what has been paid of it. Its device keeps it in the record.
 type Standing struct {
 	Schedule

@@ -230,8 +230,7 @@ func (t *Table) list(p Page, first uint64) (paid []PaidBill) {
 	t.KeepNames(p)
 	slices.Sort(answered)
 	for _, ref := range slices.Compact(answered) {
-		if b, ok := t.paidBill(ref); ok && b.Paid > t.bill(t.Account, ref).reported {
-			t.editBill(t.Account, ref, func(row *bill) { row.reported = b.Paid })
+		if b, ok := t.newlyPaid(ref); ok {
 			paid = append(paid, b)
 		}
 	}

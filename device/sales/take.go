@@ -47,12 +47,12 @@ type Taken struct {
 	Own bool
 	// Bill must be shown if it is not nil: the receipts of its other parts now buy no goods again.
 	Bill *Collected
+
+	surplus bool
 }
 
 // Surplus reports whether the receipt's bill was paid without it.
-func (k Taken) Surplus() bool {
-	return k.Bill != nil && k.Bill.inParts() && !k.Unasked && k.Bill.Paid+k.Bill.Pending-k.Amount >= k.Bill.Asked
-}
+func (k Taken) Surplus() bool { return k.surplus }
 
 // A Ticket names a kept receipt.
 type Ticket struct {
@@ -326,7 +326,7 @@ func (t *Table) compare(k *Taken, at Counter) {
 	}
 	if asked != "" || at.Amount == 0 && TillOf(answered) == t.Device {
 		if sum := t.Collect(cmp.Or(asked, answered), at.Amount); sum.inParts() && !k.Unasked || at.AlwaysSum && asked != "" {
-			k.Bill = &sum
+			k.Bill, k.surplus = &sum, sum.inParts() && !k.Unasked && t.paidWithout(k.ID, k.Amount, sum)
 		}
 	}
 }

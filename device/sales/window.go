@@ -35,6 +35,9 @@ func (t *Table) Tidy() {
 		if work == 0 || t.rows <= t.Window || !t.expired(protocol.Time(at)) {
 			break
 		}
+		if rest[0] == 0 && t.awaitsOriginal(rest) {
+			break
+		}
 		if t.store.Delete(key); rest[0] == 0 {
 			t.forget(t.indexed(rest))
 		} else if to, ref := splitBillKey(rest[2:]); t.glance(to, ref).parts == 0 && !t.awaits(ref) { // or else it goes with them
@@ -56,6 +59,18 @@ func (t *Table) Tidy() {
 	if !t.Lacks() {
 		t.Recorded = t.tip
 	}
+}
+
+// awaitsOriginal reports whether a row is a refund of a payment that a gap may yet bring for a bill. A gap is filled from its newest line down.
+func (t *Table) awaitsOriginal(row []byte) bool {
+	if !t.Lacks() || !t.follows(t.Gaps[0].reached.At) {
+		return false
+	}
+	s := t.indexed(row)
+	for range t.under(spendKey(byNumber, s.Refund)...) {
+		return false
+	}
+	return s.isRefund() && s.From == t.Account
 }
 
 // forget drops a settled row, with the other parts of its bill and their refunds, unless some of that is still needed.
@@ -114,6 +129,7 @@ func (t *Table) forgetBill(to protocol.AccountID, ref string) {
 	}
 	if to == t.Account {
 		t.forgetIssued(ref)
+		t.store.Delete(untoldKey(ref))
 	}
 }
 

@@ -24,17 +24,10 @@ func (s *Service) issue(c *call) (any, error) {
 	}
 	if err := c.read(maxBody, &in); err != nil {
 		return nil, err
-	} else if err := cmp.Or(member.CheckID(in.ID), checkAmount(in.Amount)); err != nil {
+	} else if err := member.CheckID(in.ID); err != nil {
 		return nil, err
 	}
 	return inTurn(s.turns, func(a member.Account) (member.Issued, error) { return a.Issue(in.ID, in.Amount, in.Note) })
-}
-
-func checkAmount(amount protocol.Amount) error {
-	if amount <= 0 {
-		return errAmount
-	}
-	return nil
 }
 
 func (s *Service) find(id string) (member.Issued, error) {
@@ -49,10 +42,7 @@ func (s *Service) cancel(c *call) (any, error) {
 }
 
 func (s *Service) unpaid(c *call) (any, error) {
-	limit, err := c.limit()
-	if err != nil {
-		return nil, err
-	}
+	limit := c.number("limit")
 	return inTurn(s.turns, func(a member.Account) (member.Bills, error) { return a.Unpaid(c.URL.Query().Get("after"), limit) })
 }
 
@@ -144,31 +134,28 @@ func (s *Service) pay(c *call) (_ any, err error) {
 		return nil, err
 	}
 	var draft member.Draft
-	switch {
-	case (in.To == nil) == (in.Request == ""), in.Request != "" && in.Ref != "":
-		err = protocol.Errorf(protocol.Malformed, `give either "to", perhaps with a "ref", or a "request"`)
-	case in.To != nil:
+	if in.To != nil {
 		draft.To, draft.Ref = *in.To, in.Ref
-	default:
-		if draft, err = s.own.Read(in.Request); err == nil && draft.Amount != 0 && draft.Amount != in.Amount {
-			err = protocol.Errorf(protocol.BadAmount, "nothing was paid: the request is for %s, not %s", draft.Amount, in.Amount)
-		}
+	} else {
+		draft, err = s.own.Read(in.Request)
 	}
-	if err := cmp.Or(member.CheckID(in.ID), checkAmount(in.Amount), err); err != nil {
+	if err := cmp.Or(member.CheckID(in.ID), err); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(c.Context(), client.FetchTimeout)
+	ctx, cancel := client.Patiently(c.Context(), client.FetchTimeout)
 	defer cancel()
 	s.own.Ask(ctx, s.Client, &draft)
-	draft.Amount = in.Amount
+	if draft.Amount, err = draft.Payable(member.Offer{Amount: in.Amount, Unattended: true}); err != nil {
+		return nil, err
+	}
 	return s.save(c, in.ID, draft)
 }
 
 func (s *Service) refund(c *call) (any, error) {
 	var in struct {
-		ID      string           `json:"id"`
-		Payment string           `json:"payment"`
-		Amount  *protocol.Amount `json:"amount"`
+		ID      string          `json:"id"`
+		Payment string          `json:"payment"`
+		Amount  protocol.Amount `json:"amount"`
 	}
 	if err := c.read(maxBody, &in); err != nil {
 		return nil, err
@@ -176,15 +163,10 @@ func (s *Service) refund(c *call) (any, error) {
 	original, err := protocol.ParseSpend(in.Payment)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Malformed, `"payment" must be the id of one of a bill's payments, such as 3:17`)
-	} else if in.Amount != nil {
-		err = checkAmount(*in.Amount)
-	}
-	if err := cmp.Or(member.CheckID(in.ID), err); err != nil {
+	} else if err := member.CheckID(in.ID); err != nil {
 		return nil, err
 	}
-	draft, err := inTurn(s.turns, func(a member.Account) (member.Draft, error) { // a retry may be paying it meanwhile
-		return a.DraftRefundAs(device.Name{Text: in.ID}, original, *cmp.Or(in.Amount, new(protocol.Amount)))
-	})
+	draft, err := s.own.DraftRefundAs(device.Name{Text: in.ID}, original, in.Amount)
 	if err != nil {
 		return nil, err
 	}
@@ -193,16 +175,22 @@ func (s *Service) refund(c *call) (any, error) {
 
 type paid struct {
 	device.Paid
-	Payment string `json:"payment"`
+	Payment   string  `json:"payment"`
+	NoteCutTo *string `json:"note_cut_to,omitzero"`
 }
 
 // save takes no part in a turn, since it may wait for credit.
 func (s *Service) save(c *call, id string, draft member.Draft) (any, error) {
 	defer s.changed()
-	ctx, cancel := context.WithTimeout(c.Context(), client.FetchTimeout)
+	ctx, cancel := client.Patiently(c.Context(), client.FetchTimeout)
 	defer cancel()
+	draft.Wanted = c.Context()
 	saved, err := s.own.Pay(ctx, s.Client, device.Name{Text: id}, draft)
-	return paid{saved.Paid, saved.ID}, err
+	answer := paid{Paid: saved.Paid, Payment: saved.ID}
+	if draft.NoteCut {
+		answer.NoteCutTo = &draft.Note
+	}
+	return answer, err
 }
 
 // LongestWait is the most seconds for which a call may wait for an event.
@@ -214,10 +202,9 @@ type events struct {
 }
 
 func (s *Service) events(c *call) (any, error) {
-	after, badCursor := sales.ParsePlace(c.URL.Query().Get("after"))
-	limit, badLimit := c.limit()
-	wait, badWait := c.number("wait", 0, 0, LongestWait)
-	if err := cmp.Or(badCursor, badLimit, badWait); err != nil {
+	limit, wait := c.number("limit"), c.number("wait")
+	after, err := sales.ParsePlace(c.URL.Query().Get("after"))
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), time.Duration(wait)*time.Second)

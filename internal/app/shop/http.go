@@ -3,10 +3,7 @@ package shop
 import (
 	"cmp"
 	"crypto/sha256"
-	_ "embed" // the OpenAPI file
 	"encoding/json"
-	"errors"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -19,9 +16,6 @@ import (
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
-
-//go:embed openapi.json
-var openAPI json.RawMessage
 
 // The refusals that only the service gives.
 const (
@@ -44,6 +38,7 @@ var statuses = map[protocol.Code]int{
 // A call is one request.
 type call struct {
 	*http.Request
+	allowed operation
 	// afterwards, if a handler sets it, is told whether the answer left.
 	afterwards func(sent bool)
 }
@@ -53,12 +48,22 @@ type methods map[string]func(*call) (any, error)
 // Handler returns the service's API, which openapi.json describes.
 func (s *Service) Handler() http.Handler {
 	mux := http.NewServeMux()
+	api := readContract()
 	for path, m := range s.routes() {
-		mux.Handle(path, m)
+		handler := m.handler(api.operations(path))
+		mux.Handle(path, handler)
+		if before, after, hasID := strings.Cut(path, "{id}"); hasID { // a wildcard matches every ID but this one
+			mux.HandleFunc(before+"%2F"+after, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != before+"/"+after { // the mux takes a final slash for the same
+					notFound(w, r)
+					return
+				}
+				r.SetPathValue("id", "/")
+				handler(w, r)
+			})
+		}
 	}
-	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		answer(w, nil, protocol.Errorf(NotFound, "there is no such path; /v1/openapi.json lists them"))
-	})
+	mux.HandleFunc("/", notFound)
 	token := sha256.Sum256([]byte(s.Token))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Comparing hashes tells a caller with a stopwatch nothing of the token.
@@ -69,6 +74,10 @@ func (s *Service) Handler() http.Handler {
 		}
 		mux.ServeHTTP(w, r)
 	})
+}
+
+func notFound(w http.ResponseWriter, _ *http.Request) {
+	answer(w, nil, protocol.Errorf(NotFound, "there is no such path; /v1/openapi.json lists them"))
 }
 
 func (s *Service) routes() map[string]methods {
@@ -85,18 +94,23 @@ func (s *Service) routes() map[string]methods {
 	}
 }
 
-func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	handle, c := m[r.Method], &call{Request: r}
-	if handle == nil {
-		allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
-		w.Header().Set("Allow", allowed)
-		answer(w, nil, protocol.Errorf(WrongMethod, "this path takes only %s", allowed))
-		return
-	}
-	result, err := handle(c)
-	waiting := r.Context().Err() == nil
-	if sent := answer(w, result, err); c.afterwards != nil {
-		c.afterwards(waiting && sent)
+func (m methods) handler(operations map[string]operation) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		handle, c := m[r.Method], &call{Request: r, allowed: operations[r.Method]}
+		if handle == nil {
+			allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
+			w.Header().Set("Allow", allowed)
+			answer(w, nil, protocol.Errorf(WrongMethod, "this path takes only %s", allowed))
+			return
+		} else if err := c.check(); err != nil {
+			answer(w, nil, err)
+			return
+		}
+		result, err := handle(c)
+		waiting := r.Context().Err() == nil
+		if sent := answer(w, result, err); c.afterwards != nil {
+			c.afterwards(waiting && sent)
+		}
 	}
 }
 
@@ -127,41 +141,3 @@ func encode(v any) []byte {
 	_ = encoder.Encode(v) // no answer has anything that JSON cannot hold
 	return []byte(text.String())
 }
-
-// read refuses a key that it does not know, since a misspelt one could change what is paid.
-func (c *call) read(most int64, into any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, c.Body, most))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(into)
-	if err == nil {
-		if _, err = decoder.Token(); err == io.EOF {
-			return nil
-		}
-		err = cmp.Or(err, errors.New("there is more after it"))
-	}
-	if _, long := errors.AsType[*http.MaxBytesError](err); long {
-		return protocol.Errorf(protocol.TooLarge, "this body may have at most %d bytes", most)
-	} else if _, named := errors.AsType[*protocol.Error](err); named {
-		return err
-	} else if wrong, is := errors.AsType[*json.UnmarshalTypeError](err); is && wrong.Field == "amount" {
-		return errAmount
-	} else if is && wrong.Field != "" {
-		return protocol.Errorf(protocol.Malformed, "%q must be a string", wrong.Field)
-	} else if is {
-		return protocol.Errorf(protocol.Malformed, "the body must be a JSON object")
-	}
-	return protocol.Errorf(protocol.Malformed, "the body must be one JSON object, with the keys that /v1/openapi.json lists: %.200v", err)
-}
-
-var errAmount = protocol.Errorf(protocol.BadAmount, `"amount" must be a whole number of minor units above 0, such as 1250 for 12.50`)
-
-// number reads a parameter of the query.
-func (c *call) number(name string, usual, least, most int) (int, error) {
-	n, err := strconv.Atoi(cmp.Or(c.URL.Query().Get(name), strconv.Itoa(usual)))
-	if err != nil || n < least || n > most {
-		return 0, protocol.Errorf(protocol.Malformed, "%s must be a whole number from %d to %d", name, least, most)
-	}
-	return n, nil
-}
-
-func (c *call) limit() (int, error) { return c.number("limit", 100, 1, 1000) }

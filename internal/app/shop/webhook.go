@@ -28,8 +28,9 @@ const (
 	secretPrefix = "whsec_"
 	leastSecret  = 24 // bytes, as the standard asks
 
-	postsAtOnce = 8
-	postTimeout = 15 * time.Second
+	// A backlog is posted in a few lanes, so as not to swamp the shop. A slow post goes on outside its lane, and so holds up no other bill's.
+	postsAtOnce, longestInLane = 8, 50 * time.Millisecond
+	postTimeout                = 15 * time.Second
 	// mostInHand is how many events may be waiting for another try before later ones must wait for them.
 	mostInHand               = 1000
 	firstRetry, longestRetry = 500 * time.Millisecond, time.Minute
@@ -129,7 +130,9 @@ func (h *Webhook) insist(ctx context.Context, e member.Event) (taken bool) {
 
 func (h *Webhook) post(ctx context.Context, e member.Event) error {
 	h.lanes <- struct{}{}
-	defer func() { <-h.lanes }()
+	leaveLane := sync.OnceFunc(func() { <-h.lanes })
+	defer leaveLane()
+	defer time.AfterFunc(longestInLane, leaveLane).Stop()
 	body, now, mac := encode(e), strconv.FormatInt(time.Now().Unix(), 10), hmac.New(sha256.New, h.key)
 	fmt.Fprintf(mac, "%s.%s.%s", e.ID, now, body)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.url, bytes.NewReader(body))

@@ -49,6 +49,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"noteRoom":          bridge.Func(w.NoteRoom),
 		"checkPayee":        bridge.Func(w.CheckPayee),
 		"draftRefund":       bridge.Func(w.DraftRefund),
+		"repeats":           bridge.Func(w.Repeats),
 		"prepare":           bridge.Func(w.Prepare),
 		"pay":               bridge.Func(w.Pay),
 		"callOff":           bridge.Func(w.CallOff),

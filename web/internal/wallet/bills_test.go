@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -30,4 +32,31 @@ func TestALinkOpensAtItsAmountMonthsLaterAndWarnsIfAnotherDeviceMayHavePaid(t *t
 	require.Len(t, fixture.Must(shop.UnpaidBills(t.Context(), After{})).Bills, 1)
 	shop.sync()
 	require.Empty(t, fixture.Must(shop.UnpaidBills(t.Context(), After{})).Bills)
+}
+
+func (p *phone) linkFor(amount string) *Request {
+	return &Request{Text: member.Link("https://wallet.example/", p.ask(amount).Text)}
+}
+
+func TestALinkIsAskedAboutAsItIsPaidAndItsPaymentIsConfirmedAtOnce(t *testing.T) {
+	n := newTown(t)
+	ada, spare := n.household()
+	link := n.member().linkFor("9")
+	open := spare.scan(link)
+	ada.pay(link, 0)
+	spare.use(noSignal)
+	require.Equal(t, AskAgain, protocol.CodeOf(errOf(spare.Pay(t.Context(), open))))
+	require.True(t, spare.scan(link).Unheard, "though the link is new, and the device has just synced")
+	spare.use(nil)
+	require.Equal(t, device.AlreadyPaid, protocol.CodeOf(errOf(spare.Pay(t.Context(), open))))
+}
+
+func TestATillForStaffThatOpensALinkSaysThatItOnlyTakesPayments(t *testing.T) {
+	n := newTown(t)
+	till := n.open(map[string]*device.Memory{})
+	joining := Joining{Key: n.account()}
+	joining.ReceiveOnly = true
+	fixture.Must(till.Join(t.Context(), joining))
+	till.sync()
+	require.Equal(t, protocol.ReceiveOnly, protocol.CodeOf(errOf(till.ReadRequest(t.Context(), Scanned{n.member().linkFor("9").Text}))))
 }

@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/qr"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
@@ -30,6 +31,8 @@ type Draft struct {
 	// Of a request that may be paid in part already: how much is known to be, and the most that is left.
 	Earlier protocol.Amount `json:"earlier,omitzero"`
 	Most    protocol.Amount `json:"most,omitzero"`
+	// Link is the text that the bill came as, if that was a link.
+	Link string `json:"link,omitzero"`
 	// Unheard says that the bill came as a link, and that another device may have paid it since.
 	Unheard bool `json:"unheard,omitzero"`
 	// Repeats is a payment that was just made, and that the member may be making again by mistake.
@@ -40,21 +43,32 @@ type Draft struct {
 
 // A Repeat names that payment.
 type Repeat struct {
-	ID   string `json:"id"`
-	Time int64  `json:"time"`
+	ID     string          `json:"id"`
+	Time   int64           `json:"time"`
+	Amount protocol.Amount `json:"amount"`
+}
+
+func repeatOf(p *sales.Payment) *Repeat {
+	if p == nil {
+		return nil
+	}
+	return &Repeat{p.ID, p.Time, p.Amount}
+}
+
+// Repeats looks again for the payment that a draft seems to repeat.
+func (w *Wallet) Repeats(_ context.Context, d Draft) (*Repeat, error) {
+	return repeatOf(w.own.Repeats(d.bill())), nil
 }
 
 // checked adds to a draft what the wallet knows of its payee, and of earlier payments.
 func (w *Wallet) checked(d Draft) (Draft, error) {
 	if d.Repeats = nil; d.Amount > 0 {
-		if p := w.own.Repeats(d.bill()); p != nil {
-			d.Repeats = &Repeat{p.ID, p.Time}
-		}
+		d.Repeats = repeatOf(w.own.Repeats(d.bill()))
 	}
 	if d.Account == w.account() {
 		return d, protocol.Errorf(OwnAccount, "that is this wallet's own account")
 	}
-	return w.named(d), nil
+	return w.named(d), w.own.MayPay()
 }
 
 func (d Draft) bill() device.Bill {
@@ -73,15 +87,9 @@ func (w *Wallet) ReadRequest(ctx context.Context, s Scanned) (Draft, error) {
 	if account, err := protocol.ParseAccount(s.Text); err == nil {
 		return w.checked(Draft{Account: account})
 	}
-	r, err := w.own.Read(s.Text)
+	r, err := w.read(ctx, s.Text)
 	if err != nil {
 		return Draft{}, err
-	}
-	if r.Afar {
-		_ = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error {
-			w.own.Ask(ctx, c, &r)
-			return nil
-		})
 	}
 	s.Text, _ = member.RequestIn(s.Text) // Read has checked it
 	w.own.KeepPayee(s.Text, r.To)
@@ -90,15 +98,45 @@ func (w *Wallet) ReadRequest(ctx context.Context, s Scanned) (Draft, error) {
 	if r.Single {
 		draft.Reference = r.Ref
 	}
-	if draft.Unheard = r.Afar && r.Unsure && r.Earlier == 0; draft.Unheard {
-		return w.checked(draft)
-	} else if r.Earlier > 0 || r.Unsure {
+	if r.Afar {
+		draft.Link = s.Text
+	}
+	demand := r.Demand()
+	if draft.Unheard = demand == member.Unheard; r.Earlier > 0 || demand == member.Aged {
 		draft.Earlier, draft.Most = r.Earlier, r.Most
 	}
-	if r.Unsure {
-		draft.Amount = 0 // the member says how much
+	if demand == member.Settled || demand == member.PartPaid || demand == member.Aged {
+		draft.Amount = 0 // the member says how much, if any is left
 	}
 	return w.checked(draft)
+}
+
+func (w *Wallet) read(ctx context.Context, text string) (member.Draft, error) {
+	r, err := w.own.Read(text)
+	if err == nil && r.Afar {
+		_ = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error {
+			w.own.Ask(ctx, c, &r)
+			return nil
+		})
+	}
+	return r, err
+}
+
+// AskAgain is the refusal of what the member has confirmed, if the wallet has since found something that they must see first.
+const AskAgain protocol.Code = "ask_again"
+
+// readAgain asks about a link once more as it is paid, since its screen may have been open for days.
+func (w *Wallet) readAgain(ctx context.Context, shown Draft, name device.Name) (member.Draft, error) {
+	if shown.Link == "" {
+		return member.Draft{}, nil
+	} else if _, paid, _ := w.device.PaidAs(name); paid { // Pay gives that answer again
+		return member.Draft{}, nil
+	}
+	r, err := w.read(ctx, shown.Link)
+	if demand := r.Demand(); err == nil && (demand == member.Unheard && !shown.Unheard || demand == member.PartPaid && r.Earlier > shown.Earlier) {
+		err = protocol.Errorf(AskAgain, "nothing was paid: another device may have paid this link")
+	}
+	return r, err
 }
 
 // Typed is what the member adds to a draft.
@@ -202,10 +240,17 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (Paid, error) {
 		return Paid{}, err
 	}
 	var paid member.Paid
-	draft, name := member.Draft{Bill: d.bill(), Note: d.Note}, device.Name{Text: cmp.Or(d.Attempt, rand.Text()), Brief: true}
-	draft.Room = qr.Room
+	name := device.Name{Text: cmp.Or(d.Attempt, rand.Text()), Brief: true}
+	draft, err := w.readAgain(ctx, d, name)
+	if err != nil {
+		return Paid{}, err
+	}
+	draft.Bill, draft.Note = d.bill(), d.Note
+	if draft.Room, draft.Careful = qr.Room, d.Attempt != ""; d.Repeats != nil { // another tab may have paid since the page drafted it
+		draft.Despite = d.Repeats.ID
+	}
 	draft.Wanted = ctx // the job's own context may have timed out, and then hides that it was called off
-	err := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
+	err = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
 		paid, err = w.own.Pay(ctx, c, name, draft)
 		return err
 	})

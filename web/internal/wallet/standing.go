@@ -1,16 +1,25 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // An Ordering is a drafted payment that is to be made again and again. Its Attempt names the order.
 type Ordering struct {
 	Draft              Draft
 	Every, First, Last string
+	Despite            Overlap // what the member has been shown
+}
+
+// An Overlap is what a new standing order may pay a second time.
+type Overlap struct {
+	Repeats Repeat `json:"repeats,omitzero"` // a payment that seems to cover its first period
+	Orders  int    `json:"orders"`           // how many the device has to the same payee
 }
 
 func (o Ordering) schedule() sales.Schedule {
@@ -18,12 +27,29 @@ func (o Ordering) schedule() sales.Schedule {
 }
 
 // CheckStanding refuses what AddStanding would, so that the member confirms only what can be saved.
-func (w *Wallet) CheckStanding(_ context.Context, o Ordering) (None, error) {
-	return None{}, w.own.CheckOrder(o.schedule(), time.Local)
+func (w *Wallet) CheckStanding(_ context.Context, o Ordering) (Overlap, error) {
+	overlap, _, err := w.overlap(o.schedule())
+	return overlap, cmp.Or(err, w.own.CheckOrder(o.schedule(), time.Local))
+}
+
+func (w *Wallet) overlap(s sales.Schedule) (overlap Overlap, added bool, _ error) {
+	if p := w.own.OrderRepeats(s, time.Local); p != nil {
+		overlap.Repeats = *repeatOf(p)
+	}
+	orders, err := w.own.Standing()
+	for _, other := range orders {
+		if added = added || other.ID == s.ID; other.To == s.To && other.Next != "" {
+			overlap.Orders++
+		}
+	}
+	return overlap, added, err
 }
 
 // AddStanding gives the device a standing order, which its syncs pay.
 func (w *Wallet) AddStanding(_ context.Context, o Ordering) (None, error) {
+	if now, added, err := w.overlap(o.schedule()); err != nil || !added && now != o.Despite {
+		return None{}, cmp.Or(err, protocol.Errorf(AskAgain, "nothing was added: the order may pay what is paid already"))
+	}
 	_, _, err := w.own.Order(o.schedule(), time.Local)
 	return None{}, err
 }

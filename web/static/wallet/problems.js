@@ -11,6 +11,7 @@ const refusals = {
   suspended: ["suspended"],
   closed: ["closed"],
   lost: ["lost"],
+  receiveOnly: ["receive_only"],
   copy: ["restored_copy"],
   records: ["stranded", "barred", "rolled_back", "ahead", "corrupt_log"],
   outdated: ["newer_version"],

@@ -103,7 +103,7 @@ function oldDevices(key, known) {
   function show(devices) {
     if (shown) return;
     shown = devices.sort((a, b) => (a.used ?? 0) - (b.used ?? 0));
-    fill(place, choices(t.join.replaces, "checkbox", shown.map(option), isFull(shown) ? t.join.full : t.join.replacesHint));
+    fill(place, choices(t.join.replaces, "checkbox", shown.map(option), `${isFull(shown) ? t.join.full : t.join.replacesHint} ${t.regular.goWithIt}`));
     place.hidden = shown.length === 0;
   }
   const list = () => call("devicesOf", { key }).then(show);

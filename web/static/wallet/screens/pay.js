@@ -16,9 +16,12 @@ import { noTopUps } from "./funds.js";
 import { expectedName, withNameCheck } from "./namecheck.js";
 import { aboutPayment, showPaid, unsure } from "./payment.js";
 
+/** @param {string} text a request, a link or an account's number */
+const read = async (text) => ({ ...(await call("readRequest", { text })), text });
+
 export function pay(_, signal) {
   syncSoon(); // another of the account's devices may have paid a part
-  const use = (text) => call("readRequest", { text }).then((draft) => signal.aborted || offer({ ...draft, text }));
+  const use = (text) => read(text).then((draft) => signal.aborted || offer(draft));
   const byNumber = row({ address: "payTo", badge: icon("plus"), title: t.pay.byNumber });
   return {
     title: t.pay.title,
@@ -35,8 +38,8 @@ export function openBill(_, signal) {
   const text = location.href;
   const place = h("div", { role: "status" }, notice("info", t.gap.asking));
   syncSoon();
-  call("readRequest", { text })
-    .then((draft) => signal.aborted || offer({ ...draft, text }))
+  read(text)
+    .then((draft) => signal.aborted || offer(draft))
     .catch((error) => fill(place, notice("bad", { bad_invoice: t.bills.cutShort, own_account: t.bills.own }[error.code] ?? explain(error.code))));
   return { title: t.bills.one, back: "home", body: place };
 }
@@ -136,9 +139,10 @@ function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(
   const attempt = crypto.randomUUID();
   const submit = async () => {
     // Only a draft with the request's own amount still has its text. The request may have aged, or been paid in part, since it was read.
-    const again = draft.text && (await call("readRequest", { text: draft.text }));
+    // The payment itself asks about a link.
+    const again = draft.text && !draft.link && (await read(draft.text));
     if (!progress.isConnected) return;
-    if (again && (!again.amount || (again.unheard && !draft.unheard))) return offer({ ...again, text: draft.text });
+    if (again && !again.amount) return offer(again);
     const waiting = draft.amount <= state.remaining ? t.gap.asking : t.gap.fetching(money(state.remaining));
     const slow = setTimeout(() => fill(progress, notice("info", waiting)), 500);
     try {
@@ -147,6 +151,8 @@ function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(
     } catch (error) {
       if (mayBeSaved(error.code)) return present(unsure, { title: t.pay.title, words: t.problems.maybePaid }); // even if it was called off
       if (!progress.isConnected) return; // it was called off
+      if (error.code === "seems_repeated") return present(confirm, { ...draft, repeats: await call("repeats", draft) });
+      if (draft.link && ["ask_again", "already_paid"].includes(error.code)) return read(draft.link).then((now) => progress.isConnected && offer(now));
       if (!["over_grant", "grant_expired"].includes(error.code)) throw error;
       present(confirm, { ...draft, tried: true }); // the rest could not be fetched
     } finally {

@@ -83,8 +83,7 @@ function ask(entered) {
     const { account, amount, note, every, first, last } = typed;
     const attempt = `${Date.now()}-${crypto.randomUUID()}`; // orders are listed, and paid, in the order of these names
     const ordering = { draft: { ...(await call("draft", { account, amount, note })), attempt }, every, first, last };
-    await call("checkStanding", ordering);
-    present(confirm, { ordering, typed });
+    await check({ ordering, typed });
   }
   const periods = ["week", "fortnight", "month", "quarter", "year"].map((value) => ({ name: "every", value, checked: value === entered.every, label: t.regular.every[value] }));
   const fields = [
@@ -99,22 +98,36 @@ function ask(entered) {
   return { title: t.regular.make, back: "regular", body: form({ fields, label: t.next, submit }) };
 }
 
+/** @param {{ordering: any, typed: Record<string, string>}} drafted */
+async function check({ ordering, typed }) {
+  present(confirm, { ordering: { ...ordering, despite: await call("checkStanding", ordering) }, typed });
+}
+
 /** @param {{ordering: any, typed: Record<string, string>}} checked */
 function confirm({ ordering, typed }) {
-  const { draft, every, first, last } = ordering;
+  const { draft, every, first, last, despite } = ordering;
+  const { repeats, orders } = despite;
+  const stepBack = () => present(ask, typed);
   async function submit() {
-    await change("addStanding", ordering);
+    try {
+      await change("addStanding", ordering);
+    } catch (error) {
+      if (error.code !== "ask_again") throw error;
+      return check({ ordering, typed });
+    }
     go("regular");
     syncSoon();
   }
   return {
     title: t.regular.make,
-    stepBack: () => present(ask, typed),
+    stepBack,
     body: [
       summary({ to: draft.account, name: draft.name, amount: draft.amount, ref: draft.note, every, next: first, last }, typed.expected),
-      state.standing.some((order) => order.to === draft.account && order.next) && notice("warn", t.regular.another),
+      orders > 0 && notice("warn", t.regular.another),
       notice("info", t.regular.onlyHere),
-      form({ label: first === today() ? t.regular.startNow : t.regular.start, submit }),
+      repeats && h("div", { role: "alert" }, notice("warn", t.regular.paidAlready(money(repeats.amount), fullDate(repeats.time)))),
+      repeats && h("button.button.primary", { onclick: stepBack }, t.regular.startLater),
+      form({ label: repeats ? t.regular.startAnyway : first === today() ? t.regular.startNow : t.regular.start, style: repeats ? "" : undefined, submit }),
     ],
   };
 }

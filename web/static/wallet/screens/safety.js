@@ -98,7 +98,7 @@ export function reportLost(id) {
   return {
     title: t.lost.title,
     back: "settings",
-    body: [paragraphs([t.lost.what(deviceName(device)), risk]), h("button.button.danger", { onclick: next }, t.lost.next)],
+    body: [paragraphs([t.lost.what(deviceName(device)), risk]), !device.receive_only && notice("warn", t.regular.goWithIt), h("button.button.danger", { onclick: next }, t.lost.next)],
   };
 }
 
