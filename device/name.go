@@ -82,25 +82,16 @@ func (d *Device) PaidAs(name Name) (paid Paid, found bool, err error) {
 // Release frees a name for another payment.
 func (d *Device) Release(name Name) error {
 	return d.do(func() error {
-		if lower := (Name{Text: uncased(name.Text)}); !name.Brief && lower.Text != name.Text { // it may be a batch's
-			if a, _ := d.namedExactly(name); a == nil {
-				return cmp.Or(d.release(lower), d.release(name))
-			}
+		hash := name.hash()
+		if d.answers[hash] != nil {
+			d.noteAnswer(&answer{answerHeader: answerHeader{Name: hash}})
 		}
-		return d.release(name)
-	})
-}
-
-func (d *Device) release(name Name) error {
-	hash := name.hash()
-	if d.answers[hash] != nil {
-		d.noteAnswer(&answer{answerHeader: answerHeader{Name: hash}})
-	}
-	if a, err := d.namedExactly(name); a == nil && err != errNameTaken {
-		return err
-	}
-	return d.edit(func(t *sales.Table) {
-		t.KeepMemo(hash[:], []byte{0}) // which says that it is free
+		if a, err := d.namedExactly(name); a == nil && err != errNameTaken {
+			return err
+		}
+		return d.edit(func(t *sales.Table) {
+			t.KeepMemo(hash[:], []byte{0}) // which says that it is free
+		})
 	})
 }
 

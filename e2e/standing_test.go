@@ -46,5 +46,5 @@ func TestAMemberIsToldThatStandingOrdersEndWithTheirDeviceAndWhatIsPaidAlready(t
 	w.do("pay --device till %s 6 --fetch", mill)
 	w.says(w.text("standing add --device till --every month --id barn %s 6 --json", mill), "paid_lately")
 	w.says(w.text("device retire --device till"), `Its standing order "barn" has ended`)
-	w.says(w.text("device add --charter CHARTER --recovery shop.key --device new --replace all"), "standing orders")
+	w.says(w.text("device add CHARTER --recovery shop.key --device new --replace all"), "standing orders")
 }
