@@ -92,15 +92,29 @@ func (b *Issued) sortRefunds(known map[string]Transfer) {
 			excess += p.Amount - min(p.early, p.Refunded)
 		}
 	}
-	if b.Asked == 0 || !b.covered() {
-		return
+	// Only a new refund is a reason to look, since a discount stays one when a second payment comes.
+	if b.Asked > 0 && b.covered() && slices.ContainsFunc(b.Payments, func(p Transfer) bool { return p.Refunded > known[p.spend()].Refunded }) {
+		b.giveBack(excess)
 	}
+}
+
+// giveBack takes the largest refunds that fit in a bill's excess to be refunds of that.
+func (b *Issued) giveBack(excess protocol.Amount) {
+	var refunded []*Transfer
 	for i, p := range b.Payments {
-		if late := p.Refunded - p.early; p.good() && late > 0 && late <= excess {
-			b.Payments[i].early, excess = p.Refunded, excess-late
+		if p.good() && p.late() > 0 {
+			refunded = append(refunded, &b.Payments[i])
+		}
+	}
+	slices.SortStableFunc(refunded, func(p, q *Transfer) int { return cmp.Compare(q.late(), p.late()) })
+	for _, p := range refunded {
+		if p.late() <= excess {
+			p.early, excess = p.Refunded, excess-p.late()
 		}
 	}
 }
+
+func (p Transfer) late() protocol.Amount { return max(0, p.Refunded-p.early) }
 
 func (p Transfer) good() bool { return p.State == IsConfirmed || p.State == IsAccepted }
 
@@ -176,7 +190,7 @@ func (b *Issued) worth() (worth map[Stage]protocol.Amount, paidBack bool) {
 	var late protocol.Amount
 	for _, p := range b.Payments {
 		if p.State != IsRefused {
-			late += max(0, p.Refunded-p.early)
+			late += p.late()
 		}
 	}
 	worth, paidBack = map[Stage]protocol.Amount{}, late >= b.enough()
