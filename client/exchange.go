@@ -98,6 +98,7 @@ func (c *Client) Exchange(ctx context.Context, d *device.Device, p Plan) (Exchan
 	}
 	x := c.exchange(ctx, d)
 	err := x.run(p)
+	err = cmp.Or(err, c.restoreSafeguards(ctx, x, err))
 	if c.options.Experience.note(err == nil && !x.rush && !x.Crowded); x.Refilled {
 		x.Appointment, x.ComeBack = c.appoint(x)
 	}

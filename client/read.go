@@ -133,10 +133,13 @@ func (r Reader) readAt(ctx context.Context, q protocol.Query) (*protocol.View, e
 }
 
 // update is as of q's height, or a higher one if that is too old.
-func (r Reader) update(ctx context.Context, q protocol.Query) (u *protocol.Update, err error) {
+func (r Reader) update(ctx context.Context, q protocol.Query) (u witnessed, err error) {
 	r.free, r.least = true, r.client.Roster().Stamp(q.Height)
 	_, err = r.moveOn(ctx, &q, func(r Reader, ctx context.Context, q protocol.Query) (_ *protocol.View, err error) {
-		u, err = read(ctx, r, q, (*protocol.Roster).VerifyUpdate)
+		u, err = read(ctx, r, q, func(roster *protocol.Roster, q *protocol.Query, raw []byte) (witnessed, error) {
+			update, err := roster.VerifyUpdate(q, raw)
+			return witnessed{update, protocol.NewWitness(q, raw)}, err
+		})
 		return nil, err
 	})
 	return u, err

@@ -44,6 +44,7 @@ type Answer struct {
 	Err          error
 	Confirmation *protocol.Confirmation // of a command
 	Update       *protocol.Update
+	Witness      protocol.Witness // of that update, or nil
 	Card         *protocol.NameCard
 	View         *protocol.View // for any other query,
 	Height       uint64         // as of this height
@@ -101,7 +102,9 @@ func (c *Client) query(ctx context.Context, r Request, a *Answer) (err error) {
 	switch q.Kind {
 	case protocol.QueryUpdate:
 		q.Height = max(q.Height, c.Newest().Height)
-		a.Update, err = reader.update(ctx, q)
+		var u witnessed
+		u, err = reader.update(ctx, q)
+		a.Update, a.Witness = u.Update, u.witness
 	case protocol.QueryName:
 		q.Height = c.Newest().Height
 		a.Card, err = read(ctx, reader, q, (*protocol.Roster).VerifyName)

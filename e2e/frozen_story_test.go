@@ -271,12 +271,19 @@ func (h *history) vacantNumbers() {
 		lost.Votes = append(lost.Votes, p.Vote{Node: i, Signature: lost.Outcome.Sign(h.Roster.Ledger, n.Key)})
 	}
 	last.phones[0].sync(p.OK, 50_00)
+	robbed := h.order(p.OK, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "robbed", Recovery: fixture.Public("stolen")}}})
+	asked := &p.Query{Kind: p.QueryUpdate}
+	told := p.Answer{Body: (&p.Update{Account: p.AccountView{Account: robbed.Account, Origin: robbed.Origin, Time: 1, Recovery: fixture.Public("new sheet")}}).Encode()}
+	for i, n := range h.Nodes[:h.Roster.Committee().F()+1] {
+		told.Votes = append(told.Votes, p.Vote{Node: i, Signature: asked.AnswerMessage(h.Roster.Ledger, told.Body).Sign(n.Key)})
+	}
 	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Archives: []int{0, 1, 2}, Plan: new(p.Plan)})
 	h.pass(time.Second)
 	last.phones[0].pay(standing.Account, 1_00, 1)
 	last.phones[0].sync(p.OK, 50_00)
 	h.order(p.OK, p.Action{Kind: p.ReopenAccount, Account: standing.Account, Name: "lost", Amount: 10_00, Key: fixture.Public("lost")})
 	h.order(p.OK, p.Action{Kind: p.RegainDevice, Account: standing.Account, Device: standing.Device, Key: standing.Key, Standing: lost.Encode()}, fixture.Key("lost"))
+	h.order(p.OK, p.Action{Kind: p.RestoreSafeguards, Account: robbed.Account, Witness: p.NewWitness(asked, told.Encode())})
 }
 
 // handovers ends epochs in every way, while a receipt from before them is still to be handed in.

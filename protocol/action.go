@@ -51,6 +51,7 @@ const (
 	UndoMove         ActionKind = "undo_move"      // whose books are only partly in
 	RenameAccount    ActionKind = "rename_account"
 
+	RestoreSafeguards ActionKind = "restore_safeguards" // that an accepted loss has undone
 	AppointBookkeeper ActionKind = "appoint_bookkeeper" // a key that reads one account, and can do nothing else
 	DismissBookkeeper ActionKind = "dismiss_bookkeeper"
 )
@@ -84,6 +85,7 @@ const (
 	ByInvitation
 	ByNamedSteward // the one steward whose key the action has
 	ByClerk        // within the clerk's terms
+	ByWitness      // a device that is in use in the action's Witness
 )
 
 // ActionSpecs is the table of orders. The codec, the ledger, the command line and the console all read it.
@@ -202,13 +204,13 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: RegainDevice, Since: 2, fields: []field{accountField, deviceField, keyField, nameField, receiveOnlyField, standingField}, By: ByRecoveryKey, says: sayRegaining,
 }, {
+	Kind: RestoreSafeguards, Since: 3, fields: []field{accountField, witnessField}, By: ByWitness, says: sayRestoring,
+}, {
 	Kind: MoveIn, Since: 2, fields: []field{booksField}, By: ByClerk, says: sayMoveIn, lists: listMoveIn,
 }, {
 	Kind: MoveInMore, Since: 3, fields: []field{booksRefField, booksField}, says: sayMoveIn, lists: listMoveIn,
 }, {
-	Kind: UndoMove, Since: 3, says: func(*Action) Sentence {
-		return Sentence{"undo the import of balances that is not finished: give back its debts, close the accounts that it has opened, and free their old numbers"}
-	},
+	Kind: UndoMove, Since: 3, fields: []field{debtsField}, says: sayUndoing, lists: listDebts,
 }, {
 	Kind: RenameAccount, Since: 2, fields: []field{accountField, nameField}, Button: "Correct the name",
 	says: func(a *Action) Sentence { return Sentence{"change the name of ", a.Account, " to ", quoted(a.Name)} },
@@ -262,6 +264,8 @@ type Action struct {
 	Archives []int `json:"archives,omitzero"`
 	// Standing is the encoded confirmation of a sync, which shows the number that a device had.
 	Standing []byte `json:"standing,omitzero"`
+	// Witness shows how the account stood before a loss.
+	Witness Witness `json:"witness,omitzero"`
 	// Plan is the exact state that a recovery goes on from.
 	Plan *Plan `json:"plan,omitzero"`
 	// Handover and Lead mean nothing now. Archives hold orders to recover that have them, and no Plan.
@@ -282,6 +286,8 @@ type Action struct {
 	// First is the number, in the device's log, of the first spend to honour. Or it is how many rows of the Books come before the Openings.
 	First uint64 `json:"first,omitzero"`
 	Books Books  `json:"books,omitzero"`
+	// Debts include all that a move entered under version 2, which kept no list of them.
+	Debts []Debt `json:"debts,omitzero"`
 }
 
 // Identity returns a digest of all that the action asks for, and its name. If once is set, the ledger does one thing

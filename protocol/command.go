@@ -276,6 +276,9 @@ func (vr Verifier) verifyOrder(o *Order) (id Hash, err error) {
 	if err == nil && !vr.archived && o.Action.Kind == RegainDevice {
 		err = vr.roster.verifyStanding(&o.Action)
 	}
+	if err == nil && !vr.archived && o.Action.Kind == RestoreSafeguards {
+		err = vr.roster.VerifyWitness(o.Action.Witness)
+	}
 	return HashOf(message), err
 }
 

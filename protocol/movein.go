@@ -135,3 +135,36 @@ func listMoveIn(a *Action) []Table {
 	}
 	return append(tables, Table{[]string{"Hash of the whole list", "Its rows", "This part starts at row"}, [][]any{{a.Books.ID, a.Books.Rows, a.First + 1}}})
 }
+
+// MaxDebts is how many fit an order to undo a move.
+const MaxDebts = 30_000
+
+// A Debt is an account's opening balance below zero.
+type Debt struct {
+	Account AccountID `json:"account"`
+	Amount  Amount    `json:"amount"`
+}
+
+func debtsField(a *Action, c *codec.Codec) {
+	var previous AccountID
+	codec.List(c, &a.Debts, MaxDebts, func(d *Debt, c *codec.Codec) {
+		codec.Step(c, &d.Account, previous)
+		walkAmount(c, &d.Amount)
+		previous = d.Account
+	})
+}
+
+func sayUndoing(*Action) Sentence {
+	return Sentence{"undo the import of balances that is not finished: give back its debts, close the accounts that it has opened, and free their old numbers"}
+}
+
+func listDebts(a *Action) []Table {
+	if len(a.Debts) == 0 {
+		return nil
+	}
+	debts := Table{Columns: []string{"Account", "Opening debt, which goes back if it is this import's"}}
+	for _, d := range a.Debts {
+		debts.Rows = append(debts.Rows, []any{d.Account, d.Amount})
+	}
+	return []Table{debts}
+}

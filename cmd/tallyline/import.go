@@ -97,7 +97,16 @@ old numbers are free again. Any payment that they have made or had meanwhile sta
 Then import the right file with a new --ref. An import whose rows are all in cannot be undone.`,
 		Args: cobra.NoArgs,
 	}), byStewards, func(s *session, _ []string) (cli.Result, error) {
-		result, err := s.order(protocol.Action{Kind: protocol.UndoMove})
+		undo, err := protocol.Action{Kind: protocol.UndoMove}, error(nil)
+		if len(s.keys) > 0 {
+			undo, err = s.mover().Undoing(s.ctx, s.progressed)
+		} else if s.Roster().Charter.Rules < 3 {
+			err = cli.Usagef("give a steward's --key, to read the debts of an import that may have begun under version 2 of the rules")
+		}
+		if err != nil {
+			return nil, err
+		}
+		result, err := s.order(undo)
 		if _, isDone := result.(done); isDone && err == nil || protocol.CodeOf(err) == protocol.NotWaiting { // an earlier run may have been cut off here
 			if _, err := s.mover().Settle(s.ctx); err != nil {
 				return nil, fmt.Errorf("no import waits for rows now, but the committee may still be closing accounts: %w", err)
@@ -105,6 +114,8 @@ Then import the right file with a new --ref. An import whose rows are all in can
 		}
 		if protocol.CodeOf(err) == protocol.NotWaiting {
 			err = cli.Errorf(protocol.NotWaiting, "no import of balances is unfinished, so there is none to undo")
+		} else if protocol.CodeOf(err) == protocol.Unbalanced {
+			err = cli.Errorf(protocol.Unbalanced, "this import began under version 2 of the rules, and can be undone only if it has entered at most %d debts, and has stopped running", protocol.MaxDebts)
 		}
 		return result, err
 	})
@@ -320,8 +331,8 @@ func (j *importJob) prepare(now protocol.Time) error {
 	plan, err := j.loadPlan(j.source, now)
 	if err != nil {
 		return err
-	} else if j.ref != plan.Books.Ref && plan.Books != (protocol.Books{}) {
-		return cli.Errorf("import_changed", "the import in %s began under another reference; finish it without --ref, or if it was never sent, start afresh with another --out", j.dir)
+	} else if j.ref != plan.Books.Ref && protocol.BooksOf(j.list.Members, "") != (protocol.Books{}) {
+		return cli.Errorf("import_changed", "the import in %s began under another reference; finish it without --ref, or if it was undone or never sent, start afresh with another --out", j.dir)
 	} else if j.invite && !plan.Invite {
 		return cli.Errorf("import_changed", "the import in %s began with recovery keys; finish it without --invite, or if it was never sent, start afresh with another --out", j.dir)
 	}

@@ -14,6 +14,7 @@ import (
 const (
 	theSpares    = ordered.Apart // by Key.Number
 	theHead      = 'A'
+	theWitness   = 'W'
 	theAccount   = 'B'
 	theOverdue   = 'C' // what the last events said of standing orders
 	theIssued    = 'd' // by FirstRef

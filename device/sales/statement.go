@@ -85,7 +85,7 @@ func (t *Table) Hear(view *protocol.AccountView, change func(*Heard)) {
 			t.unlist()
 		}
 		if old != nil && old.Origin == view.Origin && !t.Roster.OnPath(protocol.Stamp{Epoch: h.Epoch}) {
-			t.news.undone = undoneSince(old, view)
+			t.news.undone = old.SafeguardsLacking(view)
 		}
 		h.Account, h.Epoch, h.Balance, h.Tip = view, t.Epoch, view.Balance, t.tipIn(view)
 	}

@@ -1,29 +1,47 @@
 package sales
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // An accepted loss lets back in whoever the lost blocks had shut out of an account. Only the member's devices remember who that was.
-
-// undoneSince lists the kinds of such orders that a view from before a loss shows, and a later one does not.
-func undoneSince(old, now *protocol.AccountView) (kinds []protocol.ActionKind) {
-	isBack := func(d protocol.DeviceView) bool {
-		return !d.Lost && slices.ContainsFunc(old.Devices, func(was protocol.DeviceView) bool { return was.Lost && was.Device == d.Device })
-	}
-	if slices.ContainsFunc(now.Devices, isBack) {
-		kinds = append(kinds, protocol.ReportLost)
-	}
-	if old.Recovery != now.Recovery {
-		kinds = append(kinds, protocol.ReplaceRecovery)
-	}
-	if old.Paused && !now.Paused {
-		kinds = append(kinds, protocol.Pause)
-	}
-	return kinds
-}
+// Each keeps a witness of it, which it replaces only when that changes.
 
 // Undone lists the kinds of order that this transaction has found an accepted loss to have undone.
 func (t *Table) Undone() []protocol.ActionKind { return t.news.undone }
+
+// A witness is kept after its epoch, and a digest of its safeguards.
+const witnessHeader = 4 + len(protocol.Hash{})
+
+// KeepWitness keeps that of a view, unless the last shows the same or is still needed.
+func (t *Table) KeepWitness(view *protocol.AccountView, w protocol.Witness) {
+	if w == nil || t.DropLines {
+		return
+	}
+	shown, _ := binary.Append(slices.Clone(view.Recovery[:]), binary.BigEndian, view.Paused)
+	for _, d := range view.Devices {
+		if d.Lost {
+			shown = append(shown, d.Key[:]...)
+		}
+	}
+	digest := protocol.HashOf(shown)
+	header := append(binary.BigEndian.AppendUint32(nil, t.Epoch), digest[:]...)
+	if kept := t.store.Get([]byte{theWitness}); !slices.Equal(kept[:min(len(kept), witnessHeader)], header) && t.LostWitness() == nil {
+		t.store.Put([]byte{theWitness}, append(header, w...))
+	}
+}
+
+// LostWitness returns the one that is kept, if a loss has been accepted since.
+func (t *Table) LostWitness() protocol.Witness {
+	kept := t.store.Get([]byte{theWitness})
+	if len(kept) <= witnessHeader || !t.Roster.LossAcceptedSince(binary.BigEndian.Uint32(kept)) {
+		return nil
+	}
+	return slices.Clone(kept[witnessHeader:])
+}
+
+// DropWitness makes room for the next.
+func (t *Table) DropWitness() { t.store.Delete([]byte{theWitness}) }

@@ -86,6 +86,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.UndoMove:         {theLedger, (*Ledger).undoMove},
 	protocol.RenameAccount:    {aMember, always((*Ledger).rename)},
 
+	protocol.RestoreSafeguards: {aMember, (*Ledger).restoreSafeguards},
 	protocol.AppointBookkeeper: {aMember, always((*Ledger).appointBookkeeper)},
 	protocol.DismissBookkeeper: {aMember, always((*Ledger).dismissBookkeeper)},
 }

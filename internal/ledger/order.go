@@ -236,6 +236,9 @@ func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
 	for _, e := range o.Signatures {
 		recovery, device := l.keyOf(a.Account, e.Key)
 		switch {
+		case may(protocol.ByWitness):
+			device = l.witnessOf(a, e.Key)
+			return Signer{Account: a.Account, Device: device}, device != 0
 		case may(protocol.ByRecoveryKey) && recovery, may(protocol.ByInvitation) && l.mayAccept(a, e.Key):
 			return Signer{Account: a.Account, generation: l.accounts.at(a.Account).generation}, true
 		case may(protocol.ByNamedSteward) && e.Key == a.Key && l.present().IsSteward(e.Key),

@@ -50,17 +50,17 @@ func (t *trade) addTransfer(p *protocol.Posting) {
 	}
 }
 
-// turnMonth puts a month's trade away, if it has ended.
+// turnMonth puts a month's trade away, if it has ended. Before version 3, one with no spend is forgotten.
 func (s *state) turnMonth() {
 	if month := monthOf(s.now); month != s.trade.month {
-		if s.trade.spends > 0 {
+		if s.trade.spends > 0 || s.Rules() >= 3 && s.trade.Breakdown != (protocol.Breakdown{}) {
 			s.months = append(s.months, s.trade)
 		}
 		s.trade = trade{month: month}
 	}
 }
 
-// tradeByMonth lists every month from the first with a spend to the present one.
+// tradeByMonth lists every month from the first that was put away to the present one.
 func (b *lookBack) tradeByMonth() (months []protocol.Month) {
 	known, first := map[int]trade{}, b.trade.month
 	for _, t := range append(slices.Clip(b.months), b.trade) { // at a past height, b.trade replaces its month's final figures

@@ -9,17 +9,43 @@ import (
 // The stewards can undo a move until its last part is in, since the reserve still has all that it must give back.
 
 // undoMove leaves the books' reference used up, so no part of them that was held back can come afterwards.
-func (l *Ledger) undoMove(allowedAction) protocol.Result {
+func (l *Ledger) undoMove(a allowedAction) protocol.Result {
 	i := slices.IndexFunc(l.arrivals, arrival.isPartlyIn)
 	if i < 0 {
 		return protocol.Result{Code: protocol.NotWaiting}
 	}
 	r := &l.arrivals[i]
-	if uint64(len(r.unsettled)) < r.opened { // Version 2 kept no list of its debts.
-		return protocol.Result{Code: protocol.Unbalanced}
+	if uint64(len(r.unsettled)) < r.opened { // Version 2 kept only its credits.
+		balances, debts := l.recount(r, a.Debts)
+		if uint64(len(balances)) != r.opened || debts != r.held {
+			return protocol.Result{Code: protocol.Unbalanced}
+		}
+		r.unsettled = balances
 	}
 	r.undone, l.mark(cell(r.UndoneName())).terms = true, r.ID
 	return protocol.Result{}
+}
+
+// recount finds the accounts that a move has opened, and gives each the debt that the stewards have read in the history.
+// The mark of a part's name has its first account. The rest follow in the same block, up to the first of another order.
+func (l *Ledger) recount(r *arrival, listed []protocol.Debt) (balances []openingBalance, debts protocol.Amount) {
+	debtOf, isFirst := map[protocol.AccountID]protocol.Amount{}, map[protocol.AccountID]bool{}
+	for _, d := range listed {
+		debtOf[d.Account] = d.Amount
+	}
+	for _, m := range l.marks.stored {
+		isFirst[m.account] = true
+	}
+	for row := uint64(0); row < min(r.Rows, foundingAccounts) && uint64(len(balances)) < r.opened; row++ {
+		part := l.markOf(cell(r.PartName(row)))
+		if part.account == protocol.Reserve {
+			continue
+		}
+		for id := part.account; id == part.account || l.hasAccount(id) && !isFirst[id] && l.accounts.at(id).opened == part.at.Height; id++ {
+			balances, debts = append(balances, openingBalance{id, -debtOf[id]}), min(debts+debtOf[id], r.held+1)
+		}
+	}
+	return balances, debts
 }
 
 // undoOpening closes an account like any leaver's, so whatever it has paid or been paid meanwhile stands.

@@ -24,9 +24,11 @@ type world struct {
 }
 
 // underVersion1 founds the test's worlds under the first rules. The test must not be parallel.
-func underVersion1(t *testing.T) {
+func underVersion1(t *testing.T) { underVersion(t, 1) }
+
+func underVersion(t *testing.T, rules int) {
 	newest := coop
-	coop = fixture.NewUnder(1, "version 1", 4)
+	coop = fixture.NewUnder(rules, fmt.Sprint("version ", rules), 4)
 	t.Cleanup(func() { coop = newest })
 }
 

@@ -101,7 +101,7 @@ func (m Mover) refuseSecondBooks(ctx context.Context, progressed func()) error {
 	return nil
 }
 
-// openingLines yields the opening balances in the cooperative's statement, oldest first.
+// openingLines yields the opening balances in the cooperative's statement, and those that went back, oldest first.
 func (m Mover) openingLines(ctx context.Context, progressed func()) iter.Seq2[protocol.Line, error] {
 	return func(yield func(protocol.Line, error) bool) {
 		for q := (protocol.Query{Kind: protocol.QueryStatement, Account: protocol.Reserve, Limit: protocol.MaxPage}); ; progressed() {
@@ -111,7 +111,7 @@ func (m Mover) openingLines(ctx context.Context, progressed func()) iter.Seq2[pr
 				return
 			}
 			for _, line := range view.Statement.Entries {
-				if line.Kind == protocol.MovedByOpening && !yield(line, nil) {
+				if (line.Kind == protocol.MovedByOpening || line.Kind == protocol.MovedByUndoing) && !yield(line, nil) {
 					return
 				}
 			}
@@ -131,6 +131,31 @@ func (m Mover) refuseUnfinished(ctx context.Context) error {
 			"or undo it in the console or with `tallyline account undo-import`")
 	}
 	return err
+}
+
+// Undoing returns the action that undoes the unfinished move. If that may have begun under version 2, it lists every opening
+// debt since the cooperative last held none. It calls progressed for each page that it reads.
+func (m Mover) Undoing(ctx context.Context, progressed func()) (protocol.Action, error) {
+	undo := protocol.Action{Kind: protocol.UndoMove}
+	if totals, err := m.Client.Reader(m.Key).Overview(ctx); err != nil {
+		return undo, err
+	} else if m.isUnderVersion2() {
+		return undo, protocol.Errorf(protocol.NewerVersion, "orders to undo an import "+needVersion3)
+	} else if totals.RowsAwaited == 0 || m.Client.Roster().Charter.Rules >= 3 {
+		return undo, nil
+	}
+	var held protocol.Amount
+	for line, err := range m.openingLines(ctx, progressed) {
+		if err != nil {
+			return undo, err
+		} else if line.To == protocol.Reserve {
+			held, undo.Debts = held+line.Amount, append(undo.Debts, protocol.Debt{Account: line.From, Amount: line.Amount})
+		} else if held -= line.Amount; held == 0 {
+			undo.Debts = nil
+		}
+	}
+	undo.Debts = undo.Debts[:min(len(undo.Debts), protocol.MaxDebts)] // The ledger refuses it if it needs more.
+	return undo, nil
 }
 
 // IsUndone reports whether the stewards have undone the move of these very books.

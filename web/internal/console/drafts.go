@@ -135,6 +135,11 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 			return ref, err
 		}
 	}
+	if wish.Kind == protocol.UndoMove {
+		if action, err = (steward.Mover{Client: s.client, Key: s.key}).Undoing(ctx, func() {}); err != nil {
+			return ref, err
+		}
+	}
 	if wish.Kind == protocol.Invite {
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
 	}
