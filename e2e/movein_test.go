@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"context"
 	"encoding/csv"
 	"fmt"
 	"strings"
 	"testing"
 
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func (w *world) rows(name string) [][]string {
@@ -145,4 +149,34 @@ func TestLong_AMoveThatCannotBeFinishedIsUndone(t *testing.T) {
 	audit, err := w.program("tallyline-node audit --dir %s", w.Nodes[0].Dir).Output()
 	w.check(err)
 	w.says(string(audit), `"opening_debts":6000,`, `"opening_credits":6000`)
+}
+
+func TestLong_AMoveThatVersion2LeftUnfinishedIsUndoneUnderVersion3(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4, Amend: func(c *protocol.Charter) { c.Rules = 2 }})
+	members := []protocol.Opening{{Name: "Ada", MemberNo: "1", Limit: 9_00, Balance: -5_00}, {Name: "Cy", MemberNo: "3"}, {Name: "Ben", MemberNo: "2", Balance: 5_00}}
+	transport := dial.New(dial.Options{})
+	defer transport.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	_, err := client.New(w.Roster, transport, client.Options{}).Order(ctx, protocol.Action{Kind: protocol.MoveIn, Books: protocol.BooksOf(members, ""), Openings: members[:2]}, w.Steward)
+	w.check(err)
+
+	w.write("sorted.csv", "member_no,name,balance,limit\n2,Ben,5,0\n1,Ada,-5,9\n3,Cy,0,0\n")
+	w.says(w.refused("already_imported", "account import STEWARD sorted.csv --namesakes").Message, "rules change --to 3")
+	w.do("rules change STEWARD --to 3")
+	w.says(w.refused("already_imported", "account import STEWARD sorted.csv --ref sorted").Message, "undo-import")
+	w.do("account undo-import STEWARD")
+	w.equal("the debt", w.do("balance STEWARD --account 10000119").Balance, 0)
+	w.says(w.text("account import STEWARD sorted.csv --ref sorted"), "Imported 3 accounts", "5.00 above zero")
+}
+
+func TestLong_UnderVersion2OnlyTheFirstBooksAreImported(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4, Amend: func(c *protocol.Charter) { c.Rules = 2 }})
+	w.write("members.csv", "name,balance,limit\nAda,5,9\nBen,-5,9\n")
+	w.write("sorted.csv", "name,balance,limit\nBen,-5,9\nAda,5,9\n")
+	for range 2 {
+		w.says(w.text("account import STEWARD members.csv"), "5.00 above zero")
+	}
+	w.refused("already_imported", "account import STEWARD sorted.csv --namesakes")
+	w.equal("accounts", w.do("overview STEWARD").Accounts, 2)
 }

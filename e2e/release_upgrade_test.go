@@ -59,7 +59,9 @@ func (r *released) finish(nodes ...int) {
 		r.move(i, r.newNode)
 		r.sell()
 	}
-	r.do("rules change STEWARD --to 3")
+	const reminder = "rules change --to 3"
+	r.says(r.text("overview STEWARD"), reminder)
+	r.equal("whether the stewards are still reminded", strings.Contains(r.text("rules change STEWARD --to 3")+r.text("overview STEWARD"), reminder), false)
 	r.sell()
 	r.sell() // with a grant of the new rules
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAWitnessCountsOnlyAfterALossAndWhileEnoughOfItsSignersServe(t *testing.T) {
-	c := ledgertest.New(ledgertest.Options{})
+	c := ledgertest.New(t)
 	signed := func(q Query, nodes ...int) Witness {
 		answer := Answer{Body: new(Update).Encode()}
 		for _, i := range nodes {

@@ -89,6 +89,7 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 				return nil, err
 			}
 			result, err := run(s, args)
+			s.remindOfOldRules()
 			return result, s.explain(err)
 		})
 	})
@@ -101,6 +102,14 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+// remindOfOldRules ends each command of a steward, since installing a release mends no rule until they order its version.
+func (s *session) remindOfOldRules() {
+	if rules := s.Roster().Committee().Rules; rules < protocol.NewestRules && len(s.flags.stewards) > 0 && s.Newest().Height > 0 {
+		fmt.Fprintf(os.Stderr, "The ledger is still on version %d of the rules, and so keeps faults that version %d has mended. "+
+			"Once every node is upgraded, run `tallyline rules change --to %[2]d`.\n", rules, protocol.NewestRules)
+	}
 }
 
 // runE is cli.Run, but drops a result that comes with an error, which would be printed in the error's place.

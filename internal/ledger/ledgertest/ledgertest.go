@@ -86,12 +86,17 @@ func (c *Committee) must(err error) {
 }
 
 func (c *Committee) follow(roster *protocol.Roster) {
+	before := c.keys
 	c.roster, c.keys = roster, nil
 	if c.verifier = fixture.Must(roster.Verifiers(c.secrets)(roster.Epoch())); c.unchecked {
 		c.verifier = c.verifier.ForArchive()
 	}
-	for i := range roster.Committee().Nodes {
-		c.keys = append(c.keys, fixture.NodeKey(roster.Epoch(), i))
+	for i, node := range roster.Committee().Nodes {
+		key := fixture.NodeKey(roster.Epoch(), i)
+		if i < len(before) && protocol.PublicKeyOf(before[i]) == node.Key {
+			key = before[i]
+		}
+		c.keys = append(c.keys, key)
 	}
 }
 

@@ -61,6 +61,8 @@ type Session struct {
 	Actions []protocol.ActionSpec `json:"actions"`
 	// Books is the account whose bookkeeper has signed in, if one has. Steward is then that account's name.
 	Books protocol.AccountID `json:"books,omitzero"`
+	// NewestRules is the version to which the stewards should have moved the ledger.
+	NewestRules int `json:"newest_rules"`
 }
 
 // SignIn takes the key file of a steward, the clerk or a bookkeeper.
@@ -92,11 +94,11 @@ func (s Steward) Session(ctx context.Context, _ None) (Session, error) {
 	roster := s.client.Roster()
 	for _, named := range roster.Committee().Stewards {
 		if named.Key == protocol.PublicKeyOf(s.key) {
-			return Session{roster.Charter.Name, named.Name, roster.Committee().Bylaws, nil, protocol.ActionSpecs, 0}, nil
+			return Session{roster.Charter.Name, named.Name, roster.Committee().Bylaws, nil, protocol.ActionSpecs, 0, protocol.NewestRules}, nil
 		}
 	}
 	if err == nil && in.Clerk.Is(protocol.PublicKeyOf(s.key)) {
-		return Session{roster.Charter.Name, in.Clerk.Name, roster.Committee().Bylaws, &in.Clerk, nil, 0}, nil
+		return Session{roster.Charter.Name, in.Clerk.Name, roster.Committee().Bylaws, &in.Clerk, nil, 0, protocol.NewestRules}, nil
 	} else if protocol.CodeOf(err) != protocol.NotAllowed { // A key that may read holds an office, though the answer was too old to show which.
 		return Session{}, cmp.Or(err, protocol.Unavailable.Err())
 	}

@@ -75,6 +75,8 @@ const words = {
     noReserve: "How much may the cooperative lend? At zero, money on a device that is lost for good never comes back",
     /** @param {string} amount */
     movingIn: "An import of balances is not finished. Finish it, or undo it",
+    /** @type {(present: number, newest: number) => string} */
+    oldRules: (present, newest) => `The ledger is still on version ${present} of the rules, and so keeps faults that version ${newest} has mended. Change the rules`,
     reserveLow: "Holds are larger than what the cooperative can still lend",
   },
 

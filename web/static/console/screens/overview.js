@@ -39,6 +39,7 @@ function attention(totals, papers) {
   const waiting = papers.filter((paper) => isOpen(paper) && !paper.withdrawnByMe).length;
   const item = (address, picture, title) => row({ address, badge: icon(picture), title });
   const items = [
+    session.bylaws.rules < session.newest_rules && item("bylaws", "shield", t.overview.oldRules(session.bylaws.rules, session.newest_rules)),
     waiting > 0 && item("orders", "pen", t.overview.ordersWaiting(count(waiting))),
     (totals.rows_awaited > 0 || totals.moving_in > 0 && !totals.rows_to_settle) && item("import", "list", t.overview.movingIn),
     totals.barred > 0 && item("cheating", "shield", t.overview.barred(count(totals.barred))),
