@@ -92,7 +92,6 @@ func Create(storage Home, config Config, id Identity) (*Device, error) {
 	d.log, d.roster = log{base: start, end: start}, d.roster.FollowText(config.Handovers)
 	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device, Want: Automatic}
 	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), stampOf(d.storage)
-	d.ordersMoved = true
 	if err := d.compact(); err != nil {
 		return nil, err
 	}

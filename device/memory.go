@@ -2,11 +2,9 @@ package device
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 
 	"ferrowmere.coop/tallyline/device/ordered"
-	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
@@ -20,8 +18,7 @@ type Memory struct {
 	list   []byte // records, each after its length: a slice of slices would triple the size
 	loaded bool
 
-	Rows  ordered.Store // made when it is first needed
-	Bills [][]byte      // their copies
+	Rows ordered.Store // made when it is first needed
 }
 
 // Lock implements Storage.
@@ -60,20 +57,11 @@ func (m *Memory) Store() ordered.Store {
 	return m.Rows
 }
 
-// CopyBills implements BillKeeper.
-func (m *Memory) CopyBills(c sales.Copies) error {
-	m.Bills = append(m.Bills, c.Bills...)
-	return nil
-}
-
-// BillCopies implements BillKeeper.
-func (m *Memory) BillCopies() [][]byte { return m.Bills }
-
 // Clone returns an independent copy of what has been written so far.
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	clone := &Memory{list: bytes.Clone(m.list), Bills: slices.Clone(m.Bills)}
+	clone := &Memory{list: bytes.Clone(m.list)}
 	_ = clone.Store().Update(ordered.CopyOf(m.Store()))
 	return clone
 }
@@ -89,7 +77,7 @@ func (m *Memory) Bytes() []byte {
 func (m *Memory) Restart() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	next := &Memory{list: bytes.Clone(m.list), Rows: m.Rows, Bills: m.Bills}
+	next := &Memory{list: bytes.Clone(m.list), Rows: m.Rows}
 	m.Rows = nil
 	return next
 }

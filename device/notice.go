@@ -27,8 +27,8 @@ const (
 	DeviceStopped  NoticeKind = "stopped"   // it pays no more
 	// OrderUndone says that an accepted loss has undone an order that shut somebody out of the account. Why is its kind.
 	OrderUndone NoticeKind = "undone"
-	// ListUnreadable says that the table of sales is damaged or has lost rows, so that receipts, bills and
-	// notes may be missing. It is not saved: each program that meets this says so once.
+	// ListUnreadable says that the table of sales has lost rows from both of its copies, so that receipts, bills, events and
+	// notes may be missing. Each program says so once, until it has been Seen and the device has synced.
 	ListUnreadable NoticeKind = "unreadable"
 )
 
@@ -43,7 +43,11 @@ const (
 func (d *Device) Notices() ([]Notice, error) {
 	return get(d, func() ([]Notice, error) {
 		var refused []Received
-		err := d.consult(func(t *sales.Table) { refused = t.Refusals() })
+		err := d.consult(func(t *sales.Table) {
+			if refused = t.Refusals(); t.UnseenLoss() {
+				d.damage = max(d.damage, noticed)
+			}
+		})
 		var list []Notice
 		own := slices.DeleteFunc(slices.Clone(d.notices), func(n Notice) bool { // a loss has put that refusal in doubt
 			return n.Kind == PaymentRefused && d.isInDoubt(n.Spend.Seq)
@@ -67,6 +71,9 @@ func (d *Device) Seen(notices []Notice) error {
 		for _, n := range notices {
 			if n.Kind == ListUnreadable {
 				d.damage = dismissed
+				if err := d.consult((*sales.Table).SeeLoss); err != nil {
+					return err
+				}
 			} else if i := slices.IndexFunc(d.notices, n.sameNews); i >= 0 {
 				n.Why, n.Amount = d.notices[i].Why, -n.Amount
 				d.notify(n)

@@ -48,7 +48,7 @@ const (
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
-const formatVersion = 2
+const formatVersion = 3
 
 // appendPart adds to a record a part that is a value of fixed size, unless that is nil, and then blobs.
 func appendPart(b []byte, kind byte, fixed any, blobs ...[]byte) []byte {
@@ -173,7 +173,7 @@ func (s *state) whole() []byte {
 	record = appendUnlessZero(record, partLatestPaid, s.latestPaid)
 	record = s.appendOrders(s.appendVersion(s.ripening.appendPart(record)))
 	s.unsaved = nil
-	return append(record, partOrdersMoved)
+	return record
 }
 
 // load rebuilds the state from a storage's records.
@@ -195,7 +195,7 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 		} else if c.Err() != nil {
 			return s, fmt.Errorf("%w (record %d: %v)", ErrCorrupt, i+1, c.Err())
 		}
-		if s.stored += len(record); i == 0 && s.old != nil { // That format began a new list at each loss.
+		if s.stored += len(record); i == 0 && s.inVersion1() { // That format began a new list at each loss.
 			epoch := s.roster.Epoch()
 			s.stamps = stamps{Newest: epoch, AtHome: epoch, Stopped: epoch, Confirmed: epoch}
 		}
@@ -207,8 +207,8 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 	if grant, err := protocol.DecodeConfirmation(s.proof); err == protocol.ErrNewer || err == nil && grant.Result.Extension.Understood() != nil {
 		return s, protocol.ErrNewer
 	}
-	if s.savedClock = s.Clock; s.old != nil {
-		s.old.finish(&s)
+	if s.savedClock = s.Clock; s.inVersion1() {
+		s.old.first.finish(&s)
 	}
 	_ = s.follow(roster.HandoversSince(s.roster.Epoch())) // The device can still pay if those handovers belong to another history.
 	return s, nil
@@ -220,7 +220,9 @@ func (s *state) readStart(c *codec.Codec) {
 	case start.Kind != partStart:
 		c.Fail(errGarbled)
 	case start.Version == 1:
-		s.old, s.ordersMoved = new(version1), true
+		s.old = &upgrade{first: new(version1)}
+	case start.Version == 2:
+		s.old = &upgrade{second: new(version2)}
 	case start.Version != formatVersion:
 		c.Fail(protocol.ErrNewer)
 	}

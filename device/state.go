@@ -23,7 +23,7 @@ type state struct {
 	turns   *turns            // nil until it has had one
 	roster  *protocol.Roster
 
-	ordersMoved bool // the table has no standing orders that the record lacks
+	ordersMoved bool // see adoptOrders
 
 	ripening   ripening
 	inherited  protocol.Time // a turn from up to this time began under release 1.0.0
@@ -33,8 +33,8 @@ type state struct {
 	namesMoved bool    // the table has some of the answers
 	// noted is the table's Reach as the record has it, and reached as this program last saw it.
 	noted, reached sales.Reach
-	recorded       uint64    // the table has taken in the log up to here, during this operation
-	old            *version1 // nil once it is upgraded
+	recorded       uint64   // the table has taken in the log up to here, during this operation
+	old            *upgrade // nil once it is upgraded
 
 	unsaved    []byte // the record that the operation under way will write
 	savedClock clock

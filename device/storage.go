@@ -1,9 +1,6 @@
 package device
 
-import (
-	"ferrowmere.coop/tallyline/device/ordered"
-	"ferrowmere.coop/tallyline/device/sales"
-)
+import "ferrowmere.coop/tallyline/device/ordered"
 
 // Storage is a durable list of records, which holds a device's key, log and grant.
 // Several handles (processes, browser tabs) may share one list.
@@ -43,30 +40,6 @@ type Home interface {
 	Storage
 	// Store returns the store of the device's table. The device uses it only while its list is locked.
 	Store() ordered.Store
-}
-
-// A BillKeeper is a Home that keeps copies of bills apart from its Store, so that they outlive it.
-type BillKeeper interface {
-	// CopyBills adds some. If they are Vital and it returns nil, they survive a power cut.
-	CopyBills(sales.Copies) error
-	// BillCopies returns all that it can read, oldest first.
-	BillCopies() [][]byte
-}
-
-func copyBills(home Home, c sales.Copies) error {
-	if keeper, ok := home.(BillKeeper); ok && len(c.Bills) > 0 {
-		if err := keeper.CopyBills(c); c.Vital {
-			return err
-		}
-	}
-	return nil
-}
-
-func billCopies(home Home) [][]byte {
-	if keeper, ok := home.(BillKeeper); ok {
-		return keeper.BillCopies()
-	}
-	return nil
 }
 
 // An Upgradable Home may have the further lists of the first format, which the device moves into its table.

@@ -39,7 +39,7 @@ func (d *Device) edit(work func(*sales.Table)) error {
 	} else if err := d.save(); err != nil {
 		return err
 	}
-	return d.mending(d.storage.Store(), work)
+	return d.orAfresh(d.storage.Store(), work)
 }
 
 // consult is edit for paying and syncing, which must go on whatever has become of the table. It may save nothing.
@@ -57,7 +57,7 @@ func (d *Device) consult(look func(*sales.Table)) error {
 		return err
 	}
 	looked := false
-	err := d.mending(store, func(t *sales.Table) { look(t); looked = true })
+	err := d.orAfresh(store, func(t *sales.Table) { look(t); looked = true })
 	if looked {
 		return nil
 	} else if errors.Is(err, ordered.ErrCorrupt) {
@@ -67,15 +67,20 @@ func (d *Device) consult(look func(*sales.Table)) error {
 	return err
 }
 
-// mending is transact, but replaces a store that proves to be damaged with what can be saved of it, and tries again.
-func (d *Device) mending(store ordered.Store, work func(*sales.Table)) error {
+// orAfresh is transact, but goes on with an empty table if the store has lost rows beyond its own mending.
+func (d *Device) orAfresh(store ordered.Store, work func(*sales.Table)) error {
 	err := d.transact(store, work)
-	damaged, replaceable := store.(ordered.Replaceable)
-	if !replaceable || !errors.Is(err, ordered.ErrCorrupt) {
+	damaged, erasable := store.(ordered.Erasable)
+	if !erasable || !errors.Is(err, ordered.ErrCorrupt) {
 		return err
 	}
-	if saved := ordered.Memory(); d.transact(saved, sales.Salvage(store)) != nil || damaged.Replace(saved) != nil {
+	// The record comes first, so that the empty table counts as having lost rows even if the program dies here.
+	d.noted.Version = max(d.noted.Version, d.reached.Version, 1)
+	d.unsaved = d.appendVersion(d.unsaved)
+	if err := d.save(); err != nil {
 		return err
+	} else if damaged.Erase(true) != nil {
+		return ordered.ErrCorrupt
 	}
 	return d.transact(store, work)
 }
@@ -88,15 +93,15 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 			Owner:      d.owner(), Account: d.Account, Device: d.Device, Log: (*ownPayments)(&d.state),
 			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window, DropLines: d.config.DropLines,
 		})
-		if t.Version < d.noted.Version { // it has been deleted, or put back from a backup
-			t.Lose(d.noted, billCopies(d.storage))
+		if t.Version < d.noted.Version { // both copies have been deleted, or put back from a backup
+			t.Lose(d.noted)
 		}
 		if t.JustLost() {
 			d.damage = max(d.damage, noticed)
 		}
 		work(t)
 		t.Close()
-		return copyBills(d.storage, t.Copies()) // first, so that no bill is without one
+		return nil
 	})
 	if err == nil && d.old == nil {
 		d.reached = t.Reach

@@ -236,6 +236,10 @@ func TestATillWhoseTableIsGoneOrOlderSaysSoAndCallsNoEarlierReceiptGood(t *testi
 		view := c.Account(shop.Account)
 		require.NoError(t, shop.Keep(view, func(t *sales.Table) { t.KeepNews(sales.News{Limit: 1, Account: view}) }))
 		shop.restart()
+		unseen := fixture.Must(shop.Notices())
+		require.Equal(t, []Notice{{Kind: ListUnreadable}}, unseen, "a sync is not a person")
+		require.NoError(t, shop.Seen(unseen))
+		shop.restart()
 		require.Empty(t, fixture.Must(shop.Notices()))
 		shop.expectPending(receipt, RestoredCopy)
 		c.Pass(time.Minute)
@@ -297,47 +301,32 @@ func TestAnOldPartIsNeverGoodOrRefundedAgain(t *testing.T) {
 	}
 }
 
-// A mendable store can be replaced, as a folder's can.
-type mendable struct{ ordered.Store }
-
-func (m *mendable) Erase() error { return m.Replace(ordered.Memory()) }
-
-func (m *mendable) Replace(with ordered.Store) error {
-	m.Store = with
-	return nil
-}
-
 func TestAWalletKeepsItsReceiptsThoughAnyPageIsDamaged(t *testing.T) {
 	for _, count := range []int{0, 20} {
 		_, payer, shop := newPair(t)
 		pages := new(orderedtest.Pages)
-		shop.memory.Rows = ordered.Paged(pages)
+		shop.memory.Rows = ordered.TwinIn(pages)
 		shop.expectReceive(payer.pay(shop, 1).Receipt, protocol.OK)
 		shop.sellMany(count)
 		want, whole := shop.handIns(), maps.Clone(pages.Stored)
 		for number := range whole {
 			pages.Stored = maps.Clone(whole)
-			pages.Stored[number], shop.memory.Rows = []byte{}, ordered.Paged(pages)
+			pages.Stored[number], shop.memory.Rows = []byte{}, ordered.TwinIn(pages)
 			require.True(t, maps.Equal(want, shop.handIns()), "page %d", number)
 		}
 	}
 }
 
-// A damaged file may lead to its own older pages.
 func TestATillWhoseRowsHaveGoneBackReportsNoSaleAsNewAgain(t *testing.T) {
-	for _, damaged := range []bool{false, true} {
-		_, payer, shop := newPair(t)
-		r := fixture.Must(shop.Receive(payer.pay(shop, 1).Receipt))
-		older := shop.memory.Clone().Rows
-		shop.settle(Confirmed, r)
-		shop.expectReceive(payer.pay(shop, 2).Receipt, protocol.OK)
-		if shop.memory.Rows = older; damaged {
-			shop.memory.Rows = &mendable{damagedStore{older}}
-		}
-		require.NotEmpty(t, shop.handIns()[r.SpendID])
-		shop.settle(Confirmed, r)
-		require.Equal(t, WrongTill, fixture.Must(shop.Receipts())[0].Why)
-	}
+	_, payer, shop := newPair(t)
+	r := fixture.Must(shop.Receive(payer.pay(shop, 1).Receipt))
+	older := shop.memory.Clone().Rows
+	shop.settle(Confirmed, r)
+	shop.expectReceive(payer.pay(shop, 2).Receipt, protocol.OK)
+	shop.memory.Rows = older
+	require.NotEmpty(t, shop.handIns()[r.SpendID])
+	shop.settle(Confirmed, r)
+	require.Equal(t, WrongTill, fixture.Must(shop.Receipts())[0].Why)
 }
 
 func TestADeviceTakesNothingFromAnothersTable(t *testing.T) {
@@ -346,6 +335,7 @@ func TestADeviceTakesNothingFromAnothersTable(t *testing.T) {
 	other := s.otherTill
 	other.memory.Rows = s.shop.memory.Clone().Rows
 	fixture.WantCode(t, errOf(other.Refunds(r.SpendID)), CorruptLog)
-	other.memory.Rows = &mendable{other.memory.Rows}
+	other.memory.Rows = ordered.TwinIn(new(orderedtest.Pages))
+	require.NoError(t, other.memory.Rows.Update(ordered.CopyOf(s.shop.memory.Rows)))
 	fixture.WantCode(t, errOf(other.Refunds(r.SpendID)), NoReceipt)
 }

@@ -2,7 +2,6 @@ package device
 
 import (
 	"ferrowmere.coop/tallyline/device/ordered"
-	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -16,7 +15,7 @@ func (d *Device) Together(work func(*Device)) {
 		work(d)
 		return
 	}
-	held := &heldHome{home: d.storage}
+	held := new(heldHome)
 	inner := &Device{config: d.config, storage: held, nested: true}
 	err := d.do(func() error {
 		if err := d.upgrade(); err != nil {
@@ -26,10 +25,8 @@ func (d *Device) Together(work func(*Device)) {
 		err := d.storage.Store().Update(func(w ordered.Writer) error {
 			held.rows = w
 			d.lend(inner, work)
-			if held.failure = d.save(); held.failure != nil { // first, as in edit
-				return held.failure
-			}
-			return copyBills(d.storage, held.copies)
+			held.failure = d.save() // first, as in edit
+			return held.failure
 		})
 		if err != nil { // the table has taken in nothing
 			d.reached, d.recorded = reached, 0
@@ -53,9 +50,7 @@ func (d *Device) lend(inner *Device, work func(*Device)) {
 // A heldHome is one that is locked already, and has a transaction open. It is given no record.
 type heldHome struct {
 	Storage
-	home    Home
 	rows    ordered.Writer
-	copies  sales.Copies
 	failure error
 }
 
@@ -64,5 +59,3 @@ func (h *heldHome) Unlock()                                   {}
 func (h *heldHome) Store() ordered.Store                      { return h }
 func (h *heldHome) View(f func(ordered.Reader) error) error   { return f(h.rows) }
 func (h *heldHome) Update(f func(ordered.Writer) error) error { return f(h.rows) }
-func (h *heldHome) CopyBills(c sales.Copies) error            { h.copies.Add(c); return nil }
-func (h *heldHome) BillCopies() [][]byte                      { return billCopies(h.home) }

@@ -15,24 +15,30 @@ import (
 // needs the table copies all that into it, and then rewrites the record. Until that one write, the table counts for nothing and
 // the old lists are untouched, so an upgrade that is cut short just begins again.
 
-// version1 is what the record of such a device holds for the table.
-type version1 struct {
-	sales.Old
+// An upgrade is what a device of an earlier format holds for its table. The second format's table is copied in the same way.
+type upgrade struct {
+	first    *version1 // one of these is nil
+	second   *version2
 	inMemory ordered.Store // see standIn
 
 	failure  error // of the last try to upgrade
 	failedAt time.Time
 }
 
+// version1 is what the record of the first format holds for the table.
+type version1 struct{ sales.Old }
+
 // upgradeRest is how long a failed upgrade is not tried again, except for a receipt. Each try may copy most of the history.
 const upgradeRest = time.Minute
 
+func (s *state) inVersion1() bool { return s.old != nil && s.old.first != nil }
+
 func (s *state) readOldPart(kind byte, c *codec.Codec) {
-	if s.old == nil {
+	if !s.inVersion1() {
 		c.Fail(errGarbled)
 		return
 	}
-	switch o := s.old; kind {
+	switch o := s.old.first; kind {
 	case partReceived, partPaged:
 		o.ReadReceipt(c, kind == partPaged)
 	case partRival:
@@ -78,8 +84,7 @@ func (d *Device) upgrade() error {
 	} else if o.failure != nil && d.config.Now().Sub(o.failedAt).Abs() < upgradeRest {
 		return o.failure
 	}
-	if err := o.copyTo(d.storage.Store(), d); err != nil {
-		_ = erase(d.storage.Store()) // The log needs the room, to go on paying.
+	if err := o.copyToHome(d); err != nil {
 		o.failure = fmt.Errorf("nothing is lost, but this device's records could not be moved to their new format, which needs room for a copy of them: %w", err)
 		o.failedAt = d.config.Now()
 		return o.failure
@@ -91,20 +96,43 @@ func (d *Device) upgrade() error {
 	return d.dropOldLists()
 }
 
+func (o *upgrade) copyToHome(d *Device) error {
+	if o.second != nil {
+		if store, moves := d.storage.Store().(ordered.Successor); !moves {
+			return nil // its rows are rewritten where they are, when the table is opened
+		} else if err := store.SetOldTableAside(); err != nil {
+			return err
+		}
+	}
+	err := o.copyTo(d.storage.Store(), d)
+	if err != nil {
+		_ = erase(d.storage.Store()) // The log needs the room, to go on paying.
+	}
+	return err
+}
+
 func (d *Device) dropOldLists() error {
 	if home, ok := d.storage.(Upgradable); ok && d.old == nil {
 		home.DropOldLists()
 	}
+	if store, ok := d.storage.Store().(ordered.Successor); ok && d.old == nil {
+		_ = store.DropOldTable() // the next opening tries again
+	}
 	return nil
 }
 
-func (o *version1) copyTo(store ordered.Store, d *Device) error {
-	o.Progress = d.config.Upgrading
-	o.Progress(0)
-	err := erase(store)
-	if err != nil {
+func (o *upgrade) copyTo(store ordered.Store, d *Device) error {
+	d.config.Upgrading(0)
+	if err := erase(store); err != nil {
 		return err
+	} else if o.second != nil {
+		return o.second.copyTo(store, d)
 	}
+	return o.first.copyTo(store, d)
+}
+
+func (o *version1) copyTo(store ordered.Store, d *Device) (err error) {
+	o.Progress = d.config.Upgrading
 	o.List = func(string) ([][]byte, error) { return nil, nil }
 	if home, ok := d.storage.(Upgradable); ok {
 		o.List = home.OldList
@@ -116,8 +144,8 @@ func (o *version1) copyTo(store ordered.Store, d *Device) error {
 }
 
 func erase(store ordered.Store) error {
-	if s, ok := store.(ordered.Replaceable); ok {
-		return s.Erase()
+	if s, ok := store.(ordered.Erasable); ok {
+		return s.Erase(false)
 	}
 	return store.Update(func(w ordered.Writer) error {
 		for key := range w.Descend(nil, nil) {
@@ -128,7 +156,7 @@ func erase(store ordered.Store) error {
 }
 
 // standIn returns the table in memory, for a device that cannot be upgraded.
-func (o *version1) standIn(d *Device) (ordered.Store, error) {
+func (o *upgrade) standIn(d *Device) (ordered.Store, error) {
 	if o.inMemory == nil {
 		store := ordered.Memory()
 		if err := o.copyTo(store, d); err != nil {

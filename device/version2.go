@@ -3,6 +3,7 @@ package device
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/sales"
@@ -12,13 +13,19 @@ import (
 // adoptOrders moves the second release's standing orders from the table into the record. It comes before any other
 // operation. That release refuses the record from then on, and so never sees the table that is rewritten next.
 func (d *Device) adoptOrders() error {
-	if d.ordersMoved {
+	if d.old == nil || d.old.second == nil || d.ordersMoved {
 		return nil
+	}
+	old, seen := d.old.second, d.noted
+	if err := old.read(d.storage); err != nil {
+		return err
+	} else if !old.whole { // an order that was found may be one that was cancelled
+		seen.Version = math.MaxUint64
 	}
 	var orders []sales.Standing
 	taken := map[string]bool{}
-	err := d.storage.Store().View(func(r ordered.Reader) error {
-		sales.OldOrders(r, d.owner(), d.noted, func(s sales.Standing) { orders, taken[uncased(s.ID)] = append(orders, s), true })
+	err := old.rows.View(func(r ordered.Reader) error {
+		sales.OldOrders(r, d.owner(), seen, func(s sales.Standing) { orders, taken[uncased(s.ID)] = append(orders, s), true })
 		return nil
 	})
 	if err != nil && !errors.Is(err, ordered.ErrCorrupt) { // damage is reported once the table is opened
@@ -34,5 +41,75 @@ func (d *Device) adoptOrders() error {
 		d.putOrder(uncased(s.ID), codec.Append(nil, s.Walk))
 	}
 	d.ordersMoved, d.unsaved = true, append(d.appendOrders(d.unsaved), partOrdersMoved)
+	return d.save()
+}
+
+// A version2 is the table of a device of the second release, which had one copy of it, in another kind of store.
+type version2 struct {
+	rows  ordered.Store // in memory, once they are read
+	whole bool
+}
+
+func (o *version2) read(home Home) (err error) {
+	if old, ok := home.Store().(ordered.Successor); !ok {
+		o.rows, o.whole = home.Store(), true
+	} else if o.rows == nil {
+		if o.rows, o.whole, err = old.OldTable(); err != nil {
+			o.rows = nil
+		}
+	}
+	return err
+}
+
+// rewrite puts the rows in their present forms, still in memory.
+func (o *version2) rewrite(d *Device) error {
+	if o.whole {
+		if err := d.transact(o.rows, func(*sales.Table) {}); !errors.Is(err, ordered.ErrCorrupt) {
+			return err
+		}
+	}
+	d.noted.Version = max(d.noted.Version, 1) // so that the new table counts as having lost rows
+	fresh := ordered.Memory()
+	err := o.rows.View(func(r ordered.Reader) error {
+		return d.transact(fresh, func(t *sales.Table) { t.AdoptRemains(r) })
+	})
+	if err != nil && !errors.Is(err, ordered.ErrCorrupt) {
+		return err
+	}
+	o.rows, o.whole = fresh, true
 	return nil
+}
+
+// rowsInAStep bounds what one transaction of the upgrade writes.
+const rowsInAStep = 20_000
+
+func (o *version2) copyTo(store ordered.Store, d *Device) error {
+	if err := o.read(d.storage); err != nil {
+		return err
+	} else if err := o.rewrite(d); err != nil {
+		return err
+	}
+	return o.rows.View(func(r ordered.Reader) error {
+		var bounds [][]byte
+		count := 0
+		for key := range r.Ascend(nil, nil) {
+			if count++; count%rowsInAStep == 1 {
+				bounds = append(bounds, key)
+			}
+		}
+		bounds = append(bounds, nil)
+		for i, from := range bounds[:len(bounds)-1] {
+			err := store.Update(func(w ordered.Writer) error {
+				for key, value := range r.Ascend(from, bounds[i+1]) {
+					w.Put(key, value)
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			}
+			d.config.Upgrading(float64(i+1) / float64(len(bounds)))
+		}
+		return nil
+	})
 }

@@ -37,7 +37,8 @@ func TestDeletingTheTableDoesNotMakeACountedPartNew(t *testing.T) {
 	w.do("sync --device phone")
 	w.do("sync --device till")
 	w.says(w.text("receive --device till %s", small.Receipt), "Paid so far: 50.00 of 50.00")
-	w.check(os.RemoveAll(w.path("till/sales.db")))
+	w.check(os.Remove(w.path("till/sales.db")))
+	w.check(os.Remove(w.path("till/sales.twin")))
 	w.do("sync --device till")
 	w.refused("restored_copy", "receive --device till %s", large.Receipt)
 }

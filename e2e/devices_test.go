@@ -127,6 +127,7 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	w.says(w.text("receive --device till %s --request %s", last, request), "90.00 of 90.00, in 3 parts")
 
 	w.write("tablet/sales.db", "{")
+	w.write("tablet/sales.twin", "{")
 	w.refused("over_grant", "pay --device tablet %s 1.00", w.balance("shop").Account)
 	w.do("sync --device till --hand-in")
 	w.equal("the shop's balance", w.balance("shop").Balance, 90_00)

@@ -125,6 +125,7 @@ func TestADeviceRefundsFromTheWholeHistoryEvenAfterItsCopyIsDamaged(t *testing.T
 	w.do("refund --device till %d:1 4.00", payer)
 	for _, rubbish := range []string{"", "rubbish", strings.Repeat("rubbish", 10_000)} {
 		w.write("till/sales.db", rubbish)
+		w.write("till/sales.twin", rubbish)
 		w.do("payments --device till")
 		w.do("sync --device till")
 		w.says(w.refused("over_refund", "refund --device till %d:1 6.01", payer).Message, "6.00 of payment")
@@ -267,6 +268,7 @@ func TestAReceiptThatNamesNoDeviceIsGoodAtOneWhetherOrNotTheyHaveSynced(t *testi
 	}
 	w.do("sync --device gate")
 	w.check(os.RemoveAll(w.path("gate/sales.db")))
+	w.check(os.RemoveAll(w.path("gate/sales.twin")))
 	w.member("ada", "100", "phone")
 	receipt := w.do("pay --device phone %s 5", shop).Receipt
 	w.equal("at the main device", w.do("receive --device office %s", receipt).Progress, "saved")

@@ -170,7 +170,6 @@ func TestAShopThatLosesItsTableMissesNoPaymentAndCountsNoneTwice(t *testing.T) {
 	pay(s.ask("POST /v1/bills", `{"id": "a", "amount": 100}`))
 	late := s.ask("POST /v1/bills", `{"id": "b", "amount": 200}`)
 	s.hears(&cursor, 1)
-	first := s.ask("GET /v1/events", "").Events[0]
 	s.kill()
 	w.check(os.Remove(w.path("till/sales.db")))
 	pay(late)
@@ -179,11 +178,9 @@ func TestAShopThatLosesItsTableMissesNoPaymentAndCountsNoneTwice(t *testing.T) {
 	s = w.service("")
 	var news []string
 	for _, e := range s.ask("GET /v1/events?after="+cursor, "").Events {
-		if e.ID != first.ID {
-			news = append(news, e.Type)
-		}
+		news = append(news, e.Type)
 	}
-	w.equal("what is new", news, []string{"events.lost", "bill.confirmed"})
+	w.equal("what is new", news, []string{"bill.confirmed"})
 	w.equal("a paid order that is billed again", s.ask("POST /v1/bills", `{"id": "a", "amount": 100}`).State, "confirmed")
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/ordered/orderedtest"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
@@ -139,7 +141,7 @@ func TestABillThatWasNotSavedDoesNotComeBackInPlaceOfItsRetry(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	till.memory.Rows = rows
 	saved := fixture.Must(till.Issue("b", 1_00, "Honey"))
-	till.memory.Rows = nil
+	w.play(step{"till", "damaged"})
 	require.Equal(t, saved, fixture.Must(till.Issued("b")))
 	require.Len(t, fixture.Must(till.Unpaid("", 10)).Bills, 2)
 }
@@ -160,22 +162,6 @@ func TestSalesThatAreTakenTogetherShareOneCommit(t *testing.T) {
 	require.Len(t, fixture.Must(till.Unpaid("", 100)).Bills, 51)
 }
 
-func TestBillsAndEventsAreSalvagedFromADamagedTable(t *testing.T) {
-	w := newWorld(t)
-	till := w.shop()
-	for _, line := range []string{"phone syncs", "till syncs", "till bills 2.00 named b as q2", "phone pays q2", "phone syncs"} {
-		w.play(strings.Fields(line))
-	}
-	salvage := sales.Salvage(till.memory.Rows)
-	till.memory.Rows = nil
-	require.NoError(t, till.Device.Table(func(t *sales.Table) error { salvage(t); return nil }))
-	require.Equal(t, "confirmed 9.00", w.play(step{"till", "finds", "a"}))
-	require.Equal(t, "2.00", w.play(step{"till", "awaits"}))
-	w.play(step{"till", "syncs"})
-	require.Equal(t, "bill.confirmed events.lost bill.confirmed", w.play(step{"till", "tells"}))
-	require.Len(t, fixture.Must(till.Outbox(sales.Place{}, 10)), 3)
-}
-
 func TestACursorMissesNothingThoughTheDeviceHadNotNotedItsEvents(t *testing.T) {
 	w := newWorld(t)
 	till := w.shop()
@@ -190,51 +176,29 @@ func TestACursorMissesNothingThoughTheDeviceHadNotNotedItsEvents(t *testing.T) {
 
 func TestDamageDuringAnAcceptedLossRefusesNoBillUnasked(t *testing.T) {
 	w := newWorld(t)
-	till := w.shop()
-	for _, line := range []string{"phone syncs", "till syncs", "backup", "restore", "till hears"} {
+	w.shop()
+	for _, line := range []string{"phone syncs", "till syncs", "backup", "restore", "till hears", "till damaged"} {
 		w.play(strings.Fields(line))
 	}
-	salvage := sales.Salvage(till.memory.Rows)
-	till.memory.Rows = nil
-	require.NoError(t, till.Device.Table(func(t *sales.Table) error { salvage(t); return nil }))
 	require.Equal(t, "pending 0.00", w.play(step{"till", "finds", "a"}))
 	w.play(step{"till", "syncs"})
 	require.Equal(t, "confirmed 9.00", w.play(step{"till", "finds", "a"}))
 }
 
-func TestWhicheverRowIsDamagedEachPaymentKeepsItsOneEvent(t *testing.T) {
+func TestWhicheverPageIsDamagedEachPaymentKeepsItsOneEvent(t *testing.T) {
 	w := newWorld(t)
 	till := w.shop()
-	for _, line := range []string{"till takes r", "till bills 2.00 named b as q2", "phone pays q2", "phone pays shop 1.00", "phone syncs", "till syncs"} {
+	for _, line := range []string{"till takes r", "till bills 2.00 named b as q2", "phone pays q2", "phone pays shop 0.01 times 90", "phone syncs", "till syncs"} {
 		w.play(strings.Fields(line))
 	}
-	confirmed := func(events []member.Event, err error) (ids []string) {
-		require.NoError(t, err)
-		for _, e := range events {
-			if strings.HasSuffix(e.Type, ".confirmed") {
-				ids = append(ids, e.ID)
-			}
-		}
-		return ids
-	}
-	want, whole := confirmed(till.Events(sales.Place{}, 100)), till.memory.Clone()
-	require.Len(t, want, 3)
-	var keys []string
-	require.NoError(t, whole.Rows.View(func(r ordered.Reader) error {
-		for key := range r.Ascend(nil, nil) {
-			keys = append(keys, string(key))
-		}
-		return nil
-	}))
-	for _, key := range keys {
-		damaged := whole.Clone().Rows
-		require.NoError(t, damaged.Update(func(w ordered.Writer) error { w.Delete([]byte(key)); return nil }))
-		salvage := sales.Salvage(damaged)
-		till.memory.Rows = nil
-		require.NoError(t, till.Device.Table(func(t *sales.Table) error { salvage(t); return nil }))
+	want, pages := fixture.Must(till.Events(sales.Place{}, 100)), till.inPages()
+	require.Len(t, want, 93)
+	for _, number := range fixture.Must(pages.Numbers()) {
+		damaged := &orderedtest.Pages{Stored: maps.Clone(pages.Stored)}
+		damaged.Stored[number], till.memory.Rows = []byte{}, ordered.TwinIn(damaged)
 		w.play(step{"till", "syncs"})
-		require.ElementsMatch(t, want, confirmed(till.Events(sales.Place{}, 100)), "%q", key)
-		require.ElementsMatch(t, want, slices.Compact(slices.Sorted(slices.Values(confirmed(till.Outbox(sales.Place{}, 100))))), "%q", key)
+		require.Equal(t, want, fixture.Must(till.Events(sales.Place{}, 100)), number)
+		require.Equal(t, want, fixture.Must(till.Outbox(sales.Place{}, 100)), number)
 	}
 }
 

@@ -64,8 +64,14 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 	case "copied":
 		w.phones[name] = &phone{memory: p.memory.Clone()}
 	case "wiped":
-		if p.memory.Rows = nil; slices.Contains(s, "copies") {
-			p.memory.Bills = nil
+		if p.memory.Rows = nil; s.after("to") != "" {
+			p.memory.Rows = w.phones[s.after("to")].memory.Clone().Rows
+		}
+	case "damaged":
+		pages := p.inPages()
+		numbers := fixture.Must(pages.Numbers())
+		for _, number := range numbers[len(numbers)/2+1:] {
+			delete(pages.Stored, number)
 		}
 	case "clock":
 		p.skew = fixture.Must(time.ParseDuration(s[2]))

@@ -15,6 +15,8 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/ordered/orderedtest"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -66,6 +68,14 @@ type phone struct {
 func (p *phone) restart() *device.Memory {
 	p.memory = p.memory.Restart()
 	return p.memory
+}
+
+// inPages moves the table into a store such as a browser has.
+func (p *phone) inPages() *orderedtest.Pages {
+	pages := new(orderedtest.Pages)
+	fixture.Must(0, ordered.TwinIn(pages).Update(ordered.CopyOf(p.memory.Store())))
+	p.memory.Rows = ordered.TwinIn(pages)
+	return pages
 }
 
 func newWorld(t *testing.T) *world {

@@ -1,15 +1,21 @@
 package member_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"math"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
@@ -75,4 +81,41 @@ func TestTheFrozenShopsCursorsStillWork(t *testing.T) {
 			require.Equal(t, events[i+1:], fixture.Must(a.Events(fixture.Must(sales.ParsePlace(cursor)), 99)), cursor)
 		}
 	}
+}
+
+func TestTheFrozenShopPaysAndKeepsItsOrdersThoughItHasNoRoomToBeUpgraded(t *testing.T) {
+	f := copyFrozenShop(t)
+	a, _ := f.openCramped()
+	_, err := a.Device.Receipts()
+	require.ErrorIs(t, err, errFull)
+	require.NoFileExists(t, filepath.Join(f.dir, folder.TwinName))
+	require.Len(t, fixture.Must(a.Standing()), 3)
+	fixture.Must(a.Device.Pay(device.Bill{To: 2, Amount: 1, Ref: "hay", Single: true}))
+	f.expectShop()
+	require.Equal(t, []string{folder.TableName, folder.TwinName}, fixture.Must(fs.Glob(os.DirFS(f.dir), "sales*")))
+}
+
+// The start of a page has what that release's checksums did not cover: its count of rows, and the numbers of other pages.
+func TestLong_DamageToTheFrozenShopsTableIsNeverSilent(t *testing.T) {
+	table := fixture.Must(os.ReadFile(filepath.Join(copyFrozenShop(t).dir, folder.TableName)))
+	noticed, withReceipt := 0, 0
+	for at := range bytes.TrimRight(table, "\x00") {
+		if (at%4096 >= 64 || at%2 != 0) && at%211 != 0 {
+			continue
+		}
+		f, damaged := copyFrozenShop(t), bytes.Clone(table)
+		damaged[at] ^= 1 << (at / 2 % 3)
+		require.NoError(t, os.WriteFile(filepath.Join(f.dir, folder.TableName), damaged, 0o600))
+		a, _ := f.open(math.MaxInt)
+		if !slices.Contains(fixture.Must(a.Device.Notices()), device.Notice{Kind: device.ListUnreadable}) {
+			f.expectShop()
+			continue
+		}
+		noticed, withReceipt = noticed+1, withReceipt+len(fixture.Must(a.Device.Unsettled()))
+		verdict, err := f.show(a, "receipt")
+		require.True(t, err != nil || verdict.Outcome != member.Good, "byte %d", at)
+		fixture.Must(a.Device.Pay(device.Bill{To: 2, Amount: 1}))
+		require.Len(t, fixture.Must(fs.Glob(os.DirFS(f.dir), "*.damaged-*")), 1)
+	}
+	require.Greater(t, withReceipt, noticed*9/10, "only damage to its own row costs the receipt")
 }

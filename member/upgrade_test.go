@@ -82,10 +82,22 @@ func (h *tiring) DropOldLists() {
 	_ = h.write(func() error { h.Upgradable.DropOldLists(); return nil })
 }
 
-func (h *tiring) Store() ordered.Store                    { return h }
-func (h *tiring) View(f func(ordered.Reader) error) error { return h.Home.Store().View(f) }
-func (h *tiring) Update(f func(ordered.Writer) error) error {
-	return h.write(func() error { return h.Home.Store().Update(f) })
+func (h *tiring) Store() ordered.Store { return tiringStore{h.Home.Store().(ordered.Successor), h} }
+
+type tiringStore struct {
+	ordered.Successor
+	of *tiring
+}
+
+func (s tiringStore) SetOldTableAside() error { return s.of.write(s.Successor.SetOldTableAside) }
+func (s tiringStore) DropOldTable() error     { return s.of.write(s.Successor.DropOldTable) }
+
+func (s tiringStore) Erase(keep bool) error {
+	return s.of.write(func() error { return s.Successor.Erase(keep) })
+}
+
+func (s tiringStore) Update(f func(ordered.Writer) error) error {
+	return s.of.write(func() error { return s.Successor.Update(f) })
 }
 
 func (f *frozenTill) open(writes int) (member.Account, *tiring) {
@@ -217,7 +229,7 @@ type cramped struct {
 	copies int // of its history, that were begun
 }
 
-type crampedStore struct{ ordered.Replaceable }
+type crampedStore struct{ ordered.Successor }
 
 func (f *frozenTill) openCramped() (member.Account, *cramped) {
 	storage := folder.Open(f.dir)
@@ -236,11 +248,11 @@ func (h *cramped) Store() ordered.Store {
 	if h.roomy {
 		return h.Home.Store()
 	}
-	return crampedStore{h.Home.Store().(ordered.Replaceable)}
+	return crampedStore{h.Home.Store().(ordered.Successor)}
 }
 
 func (s crampedStore) Update(f func(ordered.Writer) error) error {
-	return errors.Join(s.Replaceable.Update(f), s.View(func(r ordered.Reader) error {
+	return errors.Join(s.Successor.Update(f), s.View(func(r ordered.Reader) error {
 		for range r.Ascend(nil, nil) {
 			return errFull
 		}

@@ -35,7 +35,7 @@ func (d *database) keepOnly(names ...string) error {
 
 func (d *database) open(name string) device.Storage { return &list{database: d, name: name} }
 
-func (d *database) rows() ordered.Store { return ordered.Paged(&d.pages) }
+func (d *database) rows() ordered.Store { return ordered.TwinIn(&d.pages) }
 
 type list struct {
 	*database

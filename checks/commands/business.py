@@ -271,7 +271,7 @@ class Story(tills.Story):
             pay(11, phones[1])
             self.until("an event for each payment", lambda: not service.poll() and len(heard("incoming.confirmed", "amount")) >= 5)
             told = [heard("incoming.confirmed", "amount"), heard("bill.confirmed", "asked"), heard("bill.overpaid", "excess"), len(heard("events.lost", "why"))]
-            if told != [[11, 11, 12, 13, 14]] * 2 + [[11], 2]:
+            if told != [[11, 11, 12, 13, 14]] * 2 + [[11], 0]:
                 yield f"after its table was lost, the shop was told {told}: {service.events}"
             again = [service.must("bills", order) for order in orders]
             if [(bill.get("repeated"), bill["confirmed"]) for bill in again] != [(True, amount) for amount in (22, 12, 13, 14, 0, 0)]:

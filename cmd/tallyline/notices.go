@@ -62,7 +62,8 @@ func (n notices) print(w io.Writer) {
 		case device.OrderUndone:
 			fmt.Fprintf(w, "Warning: the committee has lost records, so %s.\n", whatIsUndone[protocol.ActionKind(n.Why)])
 		case device.ListUnreadable:
-			fmt.Fprintln(w, "Warning: this device's file `sales.db` was missing, out of date or damaged, so receipts and bills may be missing. Check the disk. A sync fetches the statement again.")
+			fmt.Fprintln(w, "Warning: this device's files `sales.db` and `sales.twin` were both missing, out of date or damaged. It may have lost receipts that had not settled, bills, their notes, "+
+				"events and webhooks that were not delivered. Its balance, its own payments and its standing orders are not affected. Check the disk. A sync fetches the statement again.")
 		}
 	}
 }

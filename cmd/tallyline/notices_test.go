@@ -57,28 +57,33 @@ func TestTheCommandsGoOnAndWarnWhateverHasBecomeOfTheTable(t *testing.T) {
 		"no file":   func(table string) error { return errors.Join(os.Remove(table), os.Mkdir(table, 0o700)) },
 		"rubbish":   func(table string) error { return os.WriteFile(table, bytes.Repeat([]byte("rubbish"), 10_000), 0o600) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			dir, receipt := tillWithATable(t)
-			if lose != nil {
-				require.NoError(t, lose(filepath.Join(dir, folder.TableName)))
-			}
-			run := func(cmd *cobra.Command, args ...string) string {
-				var out bytes.Buffer
-				cmd.Flags().Bool("json", false, "")
-				cmd.SetArgs(append(args, "--device", dir))
-				cmd.SetOut(&out)
-				cmd.SetErr(&out)
-				require.NoError(t, cmd.Execute())
-				return out.String()
-			}
-			received := run(receiveCommand(), "--json", receipt)
-			require.Contains(t, received, `"due"`)
-			for _, text := range []string{received, run(paymentsCommand(), "--json")} {
-				require.Equal(t, lose != nil, strings.Contains(text, `"unreadable"`), text)
-			}
-			text := run(paymentsCommand())
-			require.Equal(t, lose != nil, strings.Contains(text, "Warning: this device's file `sales.db`"), text)
-		})
+		for _, twinGone := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				dir, receipt := tillWithATable(t)
+				if lose != nil {
+					require.NoError(t, lose(filepath.Join(dir, folder.TableName)))
+				}
+				if twinGone {
+					require.NoError(t, os.Remove(filepath.Join(dir, folder.TwinName)))
+				}
+				run := func(cmd *cobra.Command, args ...string) string {
+					var out bytes.Buffer
+					cmd.Flags().Bool("json", false, "")
+					cmd.SetArgs(append(args, "--device", dir))
+					cmd.SetOut(&out)
+					cmd.SetErr(&out)
+					require.NoError(t, cmd.Execute())
+					return out.String()
+				}
+				received := run(receiveCommand(), "--json", receipt)
+				require.Contains(t, received, `"due"`)
+				for _, text := range []string{received, run(paymentsCommand(), "--json")} {
+					require.Equal(t, lose != nil && twinGone, strings.Contains(text, `"unreadable"`), text)
+				}
+				text := run(paymentsCommand())
+				require.Equal(t, lose != nil && twinGone, strings.Contains(text, "Warning: this device's files `sales.db` and `sales.twin`"), text)
+			})
+		}
 	}
 }
 

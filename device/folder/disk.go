@@ -13,6 +13,7 @@ type disk interface {
 	// Create opens an empty file that only its owner can read: it will hold a key.
 	Create(name string) (file, error)
 	Rename(from, to string) error
+	Remove(name string) error
 	Names() ([]string, error)
 	// Sync makes the folder's names durable.
 	Sync() error
@@ -20,6 +21,7 @@ type disk interface {
 
 type file interface {
 	io.ReadCloser
+	io.ReaderAt
 	io.WriterAt
 	Truncate(size int64) error
 	Sync() error
@@ -36,6 +38,8 @@ func (d osDisk) Create(name string) (file, error) {
 }
 
 func (d osDisk) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+func (d osDisk) Remove(name string) error { return os.Remove(d.path(name)) }
 
 func (d osDisk) Names() ([]string, error) {
 	dir, err := os.Open(string(d))

@@ -56,7 +56,7 @@ func (d *fakeDisk) cutPower(rng *rand.Rand) {
 		names = d.names
 	}
 	d.names = map[string]*inode{}
-	for _, name := range []string{logName, nextName} {
+	for _, name := range []string{logName, nextName, TableName, TwinName, TableName + unfinished, TwinName + unfinished} {
 		if n := names[name]; n != nil {
 			left := [][]byte{n.synced, n.data, n.torn(rng)}[rng.IntN(3)]
 			d.names[name] = &inode{bytes.Clone(left), bytes.Clone(left)}
@@ -94,7 +94,12 @@ func (d *fakeDisk) Create(name string) (file, error) {
 	return &fakeFile{disk: d, inode: n}, d.change(func() { d.link(name, n) })
 }
 
+func (d *fakeDisk) Remove(name string) error { return d.change(func() { delete(d.names, name) }) }
+
 func (d *fakeDisk) Rename(from, to string) error {
+	if d.names[from] == nil {
+		return fs.ErrNotExist
+	}
 	return d.change(func() { d.link(to, d.names[from]); delete(d.names, from) })
 }
 
@@ -121,6 +126,10 @@ func (f *fakeFile) Read(p []byte) (int, error) {
 	n := copy(p, f.data[f.offset:])
 	f.offset += n
 	return n, nil
+}
+
+func (f *fakeFile) ReadAt(p []byte, at int64) (int, error) {
+	return bytes.NewReader(f.data).ReadAt(p, at)
 }
 
 func (f *fakeFile) resize(size int) {

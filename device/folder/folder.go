@@ -24,7 +24,6 @@ import (
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/ordered"
-	"ferrowmere.coop/tallyline/device/ordered/boltfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -32,9 +31,6 @@ const (
 	logName  = "log"
 	nextName = "log.next"
 	lockName = "lock"
-
-	// TableName is the file with the table of sales.
-	TableName = "sales.db"
 )
 
 // Storage is a device.Storage in a folder. Any number of processes may use the
@@ -71,7 +67,9 @@ func (l folderLock) Unlock() error { return errors.Join(l.file.Unlock(), l.folde
 // Open returns the storage in dir, which must exist by the time it is used.
 func Open(dir string) *Storage {
 	lock := folderLock{flock.New(filepath.Clean(dir), flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(dir, lockName))}
-	return &Storage{disk: osDisk(dir), lock: lock, dir: dir, store: boltfile.Open(filepath.Join(dir, TableName))}
+	s := &Storage{disk: osDisk(dir), lock: lock, dir: dir}
+	s.store = successor{ordered.Twin(newTableFiles(s.disk)), s}
+	return s
 }
 
 // Store implements device.Home.
@@ -143,7 +141,7 @@ func (s *Storage) leftovers() error {
 	if s.has(movedName) {
 		return protocol.Errorf(device.CorruptLog, "a move of the device to or from %s was cut off; nothing is lost, so repeat that command", s.dir)
 	}
-	for _, pattern := range []string{TableName, historyName + "/*/" + logName, shelfName + "/*/" + logName} {
+	for _, pattern := range []string{TableName, TwinName, oldTableName, historyName + "/*/" + logName, shelfName + "/*/" + logName} {
 		if left, _ := fs.Glob(os.DirFS(s.dir), pattern); len(left) > 0 {
 			return protocol.Errorf(device.CorruptLog, "%s held a device whose log is gone; move the whole folder aside, and add a new device in the place of that one", s.dir)
 		}

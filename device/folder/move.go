@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -26,7 +27,7 @@ func Move(from, to string, config device.Config, files ...string) error {
 
 func (s *Storage) move(fresh *Storage, config device.Config, files []string) error {
 	from, to := s.dir, fresh.dir
-	files = append(files, TableName, BillsName)
+	files = append(files, TableName, TwinName)
 	if s.has(logName) {
 		if err := s.copyTo(fresh, config, files); err != nil {
 			return err
@@ -46,7 +47,7 @@ func (s *Storage) move(fresh *Storage, config device.Config, files []string) err
 		return protocol.Errorf(device.NoDevice, "the device in %s has been moved; if that was cut off, repeat it with the same new folder", from)
 	}
 	traces, _ := fs.Glob(os.DirFS(from), "written-*")
-	for _, name := range slices.Concat(traces, []string{TableName + ".lock", lockName, "stamp"}, files, []string{movedName, ""}) {
+	for _, name := range slices.Concat(traces, []string{lockName, "stamp"}, files, []string{movedName, ""}) {
 		_ = os.Remove(filepath.Join(from, name)) // what stays can do no harm
 	}
 	return nil
@@ -64,9 +65,9 @@ func (s *Storage) copyTo(fresh *Storage, config device.Config, files []string) e
 		return err
 	}
 	begun, _ := os.ReadFile(filepath.Join(fresh.dir, movedName))
-	if fresh.has(logName) || fresh.has(TableName) && !bytes.Contains(begun, d.Identity().Key) {
+	if fresh.has(logName) || (fresh.has(TableName) || fresh.has(TwinName)) && !bytes.Contains(begun, d.Identity().Key) {
 		return protocol.Errorf(device.DeviceExists, "%s already holds a device; choose another folder", fresh.dir)
-	} else if err := os.MkdirAll(fresh.dir, 0o700); err != nil {
+	} else if err := keyfile.MakeFolder(fresh.dir); err != nil {
 		return err
 	}
 	return d.Leave(fresh, func(record []byte) error {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device/ordered"
+
 	"ferrowmere.coop/tallyline/device"
 )
 
@@ -18,7 +20,7 @@ func TestAFolderThatWasMovedAwayIsNotMadeAgain(t *testing.T) {
 	for _, list := range []device.Home{open, Open(dir)} {
 		_, _, err := list.Lock()
 		require.ErrorIs(t, err, os.ErrNotExist)
-		require.ErrorIs(t, list.Store().View(nil), os.ErrNotExist)
+		require.ErrorIs(t, list.Store().Update(func(w ordered.Writer) error { w.Put([]byte("a"), nil); return nil }), os.ErrNotExist)
 	}
 	require.NoDirExists(t, dir)
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/ordered"
 )
 
 // In the first format, a folder had two more, with a folder in them for each further list.
@@ -41,4 +43,49 @@ func (s *Storage) DropOldLists() {
 			_ = os.RemoveAll(filepath.Join(s.dir, lists))
 		}
 	}
+}
+
+// oldTableName is where the second format's table lies while the new one is made.
+const oldTableName = "sales.version2"
+
+// A successor is a folder's store, as an ordered.Successor.
+type successor struct {
+	ordered.Erasable
+	folder *Storage
+}
+
+func (s successor) OldTable() (ordered.Store, bool, error) {
+	name := TableName
+	if s.folder.has(oldTableName) {
+		name = oldTableName
+	}
+	file, err := os.ReadFile(filepath.Join(s.folder.dir, name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, false, err
+	}
+	rows, whole := readOldTable(file)
+	return rows, whole, nil
+}
+
+func (s successor) SetOldTableAside() error {
+	switch f := s.folder; {
+	case f.has(oldTableName):
+		return f.disk.Sync()
+	case f.has(TableName):
+		return cmp.Or(f.disk.Rename(TableName, oldTableName), f.disk.Sync())
+	default: // or a new table that is half made would pass for the old
+		return f.put(oldTableName, strings.NewReader(""))
+	}
+}
+
+// DropOldTable keeps one that is damaged.
+func (s successor) DropOldTable() error {
+	if !s.folder.has(oldTableName) {
+		return nil
+	}
+	_, whole, err := s.OldTable()
+	if err != nil {
+		return err
+	}
+	return cmp.Or(discard(s.folder.disk, TableName+".lock", false), discard(s.folder.disk, oldTableName, !whole))
 }

@@ -1,7 +1,7 @@
 // Package ordered is a store of rows in the order of their keys, with transactions.
 //
-// A device keeps its sales, bills and history in one. There are three kinds: [Memory] for tests and the lab,
-// [Paged] for a browser, and package boltfile for a folder. Package orderedtest holds them all to one contract.
+// A device keeps its sales, bills and history in one. [Memory] is for tests and the lab. A folder and a browser use [Twin],
+// which is [Paged] over two checksummed copies. Package orderedtest holds them all to one contract.
 package ordered
 
 import (
@@ -13,9 +13,6 @@ import (
 
 // MaxKey is the length of the longest key. No key is empty.
 const MaxKey = 512
-
-// Apart is the first byte of the keys of second copies. Where one wrong bit spoils a whole page, they share none with other rows.
-const Apart = 0
 
 // ErrCorrupt says that rows which were saved cannot be read. Its code is that of a damaged log.
 var ErrCorrupt error = protocol.Errorf("corrupt_log", "this device's records of payments are damaged; add a new device in its place")
@@ -81,11 +78,4 @@ func Prefix(prefix []byte) (from, to []byte) {
 		}
 	}
 	return prefix, to
-}
-
-// A Scavenger is a Store that can find rows to which damage has cut the way.
-type Scavenger interface {
-	// Scavenge visits every whole row that it finds, in any order. Some may have been replaced or deleted. visit may keep them.
-	// It fails if something other than damage keeps it from looking.
-	Scavenge(visit func(key, value []byte)) error
 }

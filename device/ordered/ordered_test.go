@@ -18,6 +18,10 @@ func TestTheContract(t *testing.T) {
 			s := ordered.Memory()
 			require.NoError(t, check(s, s))
 		})
+		t.Run("twin/"+name, func(t *testing.T) {
+			pages := new(orderedtest.Pages)
+			require.NoError(t, check(ordered.TwinIn(pages), ordered.TwinIn(pages)))
+		})
 		t.Run("paged/"+name, func(t *testing.T) {
 			pages := new(orderedtest.Pages)
 			require.NoError(t, check(ordered.Paged(pages), ordered.Paged(pages)))

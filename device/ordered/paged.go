@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"sync"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -18,8 +17,6 @@ type Pages interface {
 	Lock() (head []byte, err error)
 	// Read returns nil if there is no such page.
 	Read(number uint64) ([]byte, error)
-	// Numbers lists the pages that there are.
-	Numbers() ([]uint64, error)
 	// Write replaces pages, and deletes those that are nil. It does all of that or none, and durably if it succeeds.
 	Write(pages map[uint64][]byte) error
 	Unlock()
@@ -41,18 +38,9 @@ type head struct {
 
 const format = 1
 
-// A Replaceable store can start afresh, even if it is damaged.
-type Replaceable interface {
-	Store
-	// Replace makes the rows of another store the only ones, wholly or not at all.
-	Replace(with Store) error
-	// Erase deletes every row, and gives back the room that they took.
-	Erase() error
-}
-
 // Paged returns a store whose rows are a tree in pages. Their numbers say nothing about the rows, so encrypting
 // the pages hides the keys too, and their order. A page that is lost is noticed, since its parent names it.
-func Paged(pages Pages) Replaceable {
+func Paged(pages Pages) Store {
 	s := &paged{stored: pages}
 	s.tree = tree{pageSize: storedPageSize, pages: map[uint64]*page{}, dirty: map[uint64]*page{}, load: s.load}
 	return s
@@ -89,58 +77,6 @@ func (s *paged) Update(f func(Writer) error) (err error) {
 	s.count(int(s.tree.lastPage-lastPage) * storedPageSize)
 	return s.commit()
 }
-
-// withAll gives work the number of every page but the head, whatever the tree says.
-func (s *paged) withAll(work func(numbers []uint64) error) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if _, err := s.stored.Lock(); err != nil {
-		return err
-	}
-	defer s.stored.Unlock()
-	numbers, err := s.stored.Numbers()
-	if err != nil {
-		return err
-	}
-	return work(slices.DeleteFunc(numbers, func(n uint64) bool { return n == 0 }))
-}
-
-// Scavenge implements Scavenger.
-func (s *paged) Scavenge(visit func(key, value []byte)) error {
-	return s.withAll(func(numbers []uint64) error {
-		for _, number := range numbers {
-			b, err := s.stored.Read(number)
-			if err != nil {
-				return err
-			}
-			if p := decodePage(b); p != nil && !p.branch {
-				for i := range p.rows {
-					key, value, _ := p.row(i)
-					visit(key, value)
-				}
-			}
-		}
-		return nil
-	})
-}
-
-func (s *paged) Replace(with Store) error {
-	return s.withAll(func(numbers []uint64) error {
-		s.head = nil
-		_ = s.begin(nil) // only a stored head can be wrong
-		for _, number := range numbers {
-			s.tree.free(number)
-			s.tree.lastPage = max(s.tree.lastPage, number)
-		}
-		s.tree.changed(rootPage, new(page))
-		if err := CopyOf(with)(&s.tree); err != nil {
-			return err
-		}
-		return s.commit()
-	})
-}
-
-func (s *paged) Erase() error { return s.Replace(Memory()) }
 
 // begin forgets the pages in memory if another handle has written, or if the last transaction failed.
 func (s *paged) begin(stored []byte) error {

@@ -102,19 +102,12 @@ func (t *tree) putUnder(number uint64, p *page, key, value []byte) (old []byte, 
 	rising := i == last || i == int(p.next)
 	p.next = int32(i + 1)
 	switch {
-	case t.apart(p, p): // the new row is the first or the last
-		return old, p.split(max(i, 1))
 	case p.live <= t.pageSize || last == 0:
 		return old, nil
 	case rising: // a run of rising keys leaves full pages behind it
 		return old, p.split(min(i+1, last))
 	}
 	return old, p.split(p.middle())
-}
-
-// apart reports whether the first row of one stored leaf and the last of another must not share a page.
-func (t *tree) apart(left, right *page) bool {
-	return t.dirty != nil && !left.branch && left.key(0)[0] == Apart && right.key(len(right.rows) - 1)[0] != Apart
 }
 
 func (t *tree) Delete(key []byte) { t.delete(key) }
@@ -161,7 +154,7 @@ func (t *tree) deleteUnder(number uint64, p *page, key []byte) (old []byte) {
 // merge copies the rows of a page, whose keys begin at lowest, to the page on its left, if they fit there.
 func (t *tree) merge(number uint64, lowest []byte, right *page) bool {
 	left := t.page(number)
-	if left.live+right.live > t.pageSize || t.apart(left, right) {
+	if left.live+right.live > t.pageSize {
 		return false
 	}
 	for i := range right.rows {

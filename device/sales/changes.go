@@ -15,7 +15,6 @@ type changes struct {
 	byRef    map[string]*billChange
 	payments []*change
 	byID     map[string]*change
-	decided  bool // a bill was issued or cancelled
 	undone   []protocol.ActionKind
 	loss     protocol.Code // as in Loss
 	last     Place

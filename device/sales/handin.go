@@ -21,11 +21,7 @@ func (h *handIn) walk(c *codec.Codec) {
 }
 
 func (t *Table) handIn(k Key) (h handIn) {
-	if !t.read(keyOf(theHandIns, k.Number), h.walk) {
-		var second spare
-		t.read(keyOf(theSpares, k.Number), second.walk)
-		mustAgree(len(second.handIn.packed) == 0)
-	}
+	t.read(keyOf(theHandIns, k.Number), h.walk)
 	return h
 }
 

@@ -5,27 +5,26 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // The first byte of a key says what it holds. The key of an index ends with that of its row.
 const (
-	theSpares    = ordered.Apart // by Key.Number
-	theHead      = 'A'
-	theAccount   = 'B'
-	theOverdue   = 'C' // what the last events said of standing orders
-	theIssued    = 'd' // by FirstRef
-	theEvents    = 'e' // by Place
-	theForgotten = 'g' // by device
-	theHandIns   = 'h' // by Key.Number
-	theMemos     = 'k'
-	theNames     = 'n' // by account and epoch
-	theRows      = 'r'
-	theTotals    = 't' // by quarter of an hour
-	theRivals    = 'v'
-	theOutbox    = 'y' // by Place
+	theHead       = 'A'
+	theAccount    = 'B'
+	theOverdue    = 'C' // what the last events said of standing orders
+	theUnseenLoss = 'D'
+	theIssued     = 'd' // by FirstRef
+	theEvents     = 'e' // by Place
+	theForgotten  = 'g' // by device
+	theHandIns    = 'h' // by Key.Number
+	theMemos      = 'k'
+	theNames      = 'n' // by account and epoch
+	theRows       = 'r'
+	theTotals     = 't' // by quarter of an hour
+	theRivals     = 'v'
+	theOutbox     = 'y' // by Place
 
 	byBill      = 'b' // the payee and the FirstRef; the bill's own row has no more than that
 	survivors   = 'c' // the Facts of the events that a loss of rows has left
@@ -180,7 +179,6 @@ func (t *Table) entries(s *Sale, v Verdict) (e [8]entry) {
 // file replaces a row, and all that is derived from it. Either may be nil. It is the only writer of rows.
 func (t *Table) file(old *Sale, was Verdict, s *Sale, is Verdict) {
 	t.note(old, was, s, is)
-	t.fileSpare(old, s)
 	before := t.entries(old, was)
 	for i, e := range t.entries(s, is) {
 		moved := !bytes.Equal(e.key, before[i].key)

@@ -133,11 +133,8 @@ func (t *Table) Issue(id, ref string, asked protocol.Amount) *Issued {
 		t.Ask(t.Account, ref, asked, "")
 		b := &Issued{ID: cmp.Or(id, ref), State: IsOpen, Asked: asked, Due: asked, Note: t.bill(t.Account, ref).note, Made: max(0, t.Now), Ref: ref}
 		t.fileIssued(b)
-		t.news.bills, t.news.decided = append(t.news.bills, ref), true // it may be paid already
-		// A shop is spared this write to the record, which has noted that it keeps events, and so misses a lost table all the same.
-		if t.EventsSince == 0 {
-			t.Version++
-		}
+		t.news.bills = append(t.news.bills, ref) // it may be paid already
+		t.Version++
 	}
 	return t.Issued(cmp.Or(id, ref))
 }
@@ -170,7 +167,7 @@ func (t *Table) Cancel(id string) *Issued {
 		b = t.lastSaid(b.Ref)
 		t.Version, b.cancelled = t.Version+1, true
 		t.fileIssued(b)
-		t.news.bills, t.news.decided = append(t.news.bills, b.Ref), true
+		t.news.bills = append(t.news.bills, b.Ref)
 		t.store.Put(forgetBillKey(t.bill(t.Account, b.Ref), t.Account, b.Ref), nil) // it may have been passed over
 	}
 	return t.Issued(id)

@@ -42,7 +42,6 @@ func (t *Table) Questions() []Question {
 	for key := range t.store.Ascend(ordered.Prefix([]byte{byPayer})) {
 		keys = append(keys, keyAt(key))
 	}
-	mustAgree(len(keys) == t.Waiting)
 	slices.SortFunc(keys, func(a, b Key) int { return cmp.Compare(a.Number, b.Number) })
 	list := slices.Grow([]Question(nil), len(keys))
 	s := new(Sale) // a till may have a hundred thousand, so one row's memory does for all

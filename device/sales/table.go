@@ -120,10 +120,8 @@ func Open(store ordered.Writer, c Context) *Table {
 	old := isVersion2(store.Get([]byte{theHead}))
 	if old {
 		t.read([]byte{theHead}, t.head.readVersion2)
-	} else if !t.read([]byte{theHead}, t.head.walk) {
-		for range t.all() { // a new head would give out their numbers again
-			ordered.Abort(errRowGone)
-		}
+	} else {
+		t.read([]byte{theHead}, t.head.walk)
 	}
 	t.opened = codec.Append(nil, t.head.walk)
 	if t.owner != c.Owner || t.Epoch > c.Roster.Epoch() {
@@ -155,15 +153,14 @@ func (t *Table) Close() {
 }
 
 // Lose notes that the table has not got as far as its device has seen. It may lack receipts that were taken.
-// It gets its named bills back from their Copies.
-func (t *Table) Lose(seen Reach, bills [][]byte) {
+func (t *Table) Lose(seen Reach) {
 	if seen.EventsSince == 0 { // the second release noted these only in the table
 		seen.EventsSince, seen.Posts = t.EventsSince, t.Posts
 	}
 	t.Reach, t.news.loss = Reach{seen.Version + 1, max(t.Billed, seen.Billed), seen.EventsSince, seen.Posts}, Unreadable
 	t.lostAt, t.lostVersion, t.lostBilled = notYet, t.Version, t.Billed
 	t.doubtOpen()
-	t.restore(bills)
+	t.store.Put([]byte{theUnseenLoss}, nil)
 }
 
 // doubtOpen is for rows that may be out of date. A sync may have reported their receipts as paid already.
@@ -175,6 +172,14 @@ func (t *Table) doubtOpen() {
 
 // JustLost reports whether the device has yet to sync since then.
 func (t *Table) JustLost() bool { return t.lostAt == notYet }
+
+// UnseenLoss reports whether the table has lost rows since a person was last told so.
+func (t *Table) UnseenLoss() bool {
+	return t.lostVersion != 0 && t.store.Get([]byte{theUnseenLoss}) != nil
+}
+
+// SeeLoss notes that one has been.
+func (t *Table) SeeLoss() { t.store.Delete([]byte{theUnseenLoss}) }
 
 // refile brings the indexes and totals from an earlier standpoint to the present one. It changes no fact.
 func (t *Table) refile(before Standpoint) {
@@ -248,6 +253,13 @@ func (t *Table) rowsIn(index iter.Seq2[[]byte, []byte]) iter.Seq[*Sale] {
 				return
 			}
 		}
+	}
+}
+
+// mustAgree aborts the transaction if an index and the rows disagree.
+func mustAgree(agree bool) {
+	if !agree {
+		ordered.Abort(fmt.Errorf("%w (an index names a row that is gone)", ordered.ErrCorrupt))
 	}
 }
 

@@ -1,11 +1,9 @@
 package sales
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"math"
-	"slices"
 
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -131,13 +129,7 @@ func (t *Table) leaveVersion2() {
 	for key := range t.store.Ascend(ordered.Prefix([]byte{oldStanding})) {
 		t.store.Delete(key)
 	}
-	for _, kind := range []byte{theEvents, theOutbox} {
-		for key, value := range t.store.Ascend(ordered.Prefix([]byte{kind})) {
-			var e Event
-			decode(value, e.readVersion2)
-			t.write(key, e.walk)
-		}
-	}
+	t.rewriteEvents(t.store)
 	then := t.Roster.Until(t.Epoch)
 	for key, value := range t.store.Ascend(ordered.Prefix([]byte{theIssued})) {
 		var b Issued
@@ -156,14 +148,19 @@ func (t *Table) leaveVersion2() {
 		value, _ := json.Marshal(h) // it has nothing that JSON cannot hold
 		t.store.Put([]byte{theAccount}, value)
 	}
-	var paid [][]byte
 	for s := range t.all() {
-		if t.fileSpare(nil, s); s.From == t.Account {
-			paid = append(paid, s.in(byPayee, uint64(s.To)))
+		if s.From == t.Account {
+			t.store.Put(s.in(byPayee, uint64(s.To)), nil)
 		}
 	}
-	slices.SortFunc(paid, bytes.Compare) // a store takes many keys far quicker in order
-	for _, key := range paid {
-		t.store.Put(key, nil)
+}
+
+func (t *Table) rewriteEvents(old ordered.Reader) {
+	for _, kind := range []byte{theEvents, theOutbox} {
+		for key, value := range old.Ascend(ordered.Prefix([]byte{kind})) {
+			var e Event
+			decode(value, e.readVersion2)
+			t.write(key, e.walk)
+		}
 	}
 }

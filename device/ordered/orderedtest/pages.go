@@ -38,7 +38,7 @@ func (p *Pages) Read(number uint64) ([]byte, error) {
 	return bytes.Clone(p.Stored[number]), p.fail("read")
 }
 
-// Numbers implements ordered.Pages.
+// Numbers implements ordered.ListedPages.
 func (p *Pages) Numbers() ([]uint64, error) {
 	return slices.Sorted(maps.Keys(p.Stored)), p.fail("read")
 }

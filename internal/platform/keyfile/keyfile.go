@@ -61,7 +61,7 @@ func Replace(path string, text []byte) error { return publish(path, text, os.Ren
 // publish writes secret beside path, and has move give it its name.
 func publish(path string, secret []byte, move func(from, to string) error) error {
 	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := MakeFolder(dir); err != nil {
 		return err
 	}
 	temp, err := os.CreateTemp(dir, ".key-*") // mode 0600
@@ -129,6 +129,19 @@ func (s *steadyFile) Write(data []byte) (int, error) {
 		s.unsynced, err = 0, Sync(s.file)
 	}
 	return n, err
+}
+
+// MakeFolder makes a private folder, with any above it that are missing, so that each outlasts a power cut.
+func MakeFolder(path string) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || filepath.Dir(path) == path {
+		return err
+	} else if err := MakeFolder(filepath.Dir(path)); err != nil {
+		return err
+	} else if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncName(path)
 }
 
 // SyncName makes a file's name outlast a power cut.

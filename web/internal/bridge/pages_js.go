@@ -14,7 +14,7 @@ func OpenWithRows(name string) (Database, error) {
 
 // Rows returns a handle on the database's ordered store, which is kept under an AES key.
 func (d Database) Rows(key []byte) ordered.Store {
-	return ordered.Paged(pages{d.handle.Call("pages", fromBytes(key))})
+	return ordered.TwinIn(pages{d.handle.Call("pages", fromBytes(key))})
 }
 
 // pages are implemented in web/static/common/pages.js.

@@ -11,6 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/ordered/orderedtest"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
@@ -83,7 +84,7 @@ func TestAnOpenBillKeepsItsNoteLongAfterItsReceiptHasLapsed(t *testing.T) {
 	require.Contains(t, next.Next.Text, "Rye")
 }
 
-func TestAWalletThatHasLostAnyPageSaysSoAndGoesOnButCallsNoOldReceiptGood(t *testing.T) {
+func TestAWalletThatHasLostBothCopiesOfAPageSaysSoAndGoesOnButCallsNoOldReceiptGood(t *testing.T) {
 	for lost, pages := uint64(0), uint64(1); lost < pages; lost++ {
 		n, ctx := newTown(t), t.Context()
 		stall, payer := n.member(), n.member()
@@ -92,10 +93,12 @@ func TestAWalletThatHasLostAnyPageSaysSoAndGoesOnButCallsNoOldReceiptGood(t *tes
 		stall.syncWhole()
 		taken := payer.pay(stall.ask("1"), 0)
 		stall.take(taken, nil)
-		if pages = uint64(len(stall.pages.Stored)); stall.pages.Stored[lost] == nil {
-			continue
-		}
-		stall.pages.Stored[lost], stall.lists[deviceList].Rows = []byte{}, ordered.Paged(stall.pages)
+		stored := new(orderedtest.Pages)
+		require.NoError(t, ordered.TwinIn(stored).Update(ordered.CopyOf(stall.config.Rows)))
+		numbers := fixture.Must(stored.Numbers())[1:] // of one copy, and then of the other
+		pages = uint64(len(numbers) / 2)
+		stored.Stored[numbers[lost]], stored.Stored[numbers[pages+lost]] = []byte{}, []byte{}
+		stall.lists[deviceList].Rows = ordered.TwinIn(stored)
 		stall = n.open(stall.lists)
 
 		again, _ := stall.Receive(ctx, Receiving{Text: taken})

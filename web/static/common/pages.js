@@ -64,6 +64,7 @@ export class Pages {
       return pieces;
     });
     this.#count(number, pieces.length);
+    if (pieces[0] === damaged) return null; // there is no such page
     return this.#decrypt(pieces.length > 1 ? joined(pieces) : pieces[0], number);
   }
 
@@ -82,6 +83,7 @@ export class Pages {
       for (const [number, pieces] of stored) {
         pieces.forEach((piece, i) => store.put(piece, keyOf(number, i)));
         for (let i = pieces.length; i < (this.#pieces.get(number) ?? 1); i++) store.delete(keyOf(number, i));
+        if (!pieces.length) store.delete(IDBKeyRange.bound([number, 1], [number, Infinity])); // it may never have been read
       }
     });
     stored.forEach((pieces, number) => this.#count(number, pieces.length));

@@ -1,7 +1,0 @@
-//go:build !unix
-
-package boltfile
-
-import "os"
-
-func unlock(*os.File) {}

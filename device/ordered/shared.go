@@ -1,0 +1,140 @@
+package ordered
+
+import "slices"
+
+// ListedPages are Pages that can say which there are.
+type ListedPages interface {
+	Pages
+	Numbers() ([]uint64, error)
+}
+
+// A Successor is a store that takes the place of the second release's table, which had one copy, in another form.
+type Successor interface {
+	Erasable
+	// OldTable copies into memory all that can be read of that table, and says whether that is all of it.
+	OldTable() (rows Store, whole bool, err error)
+	// SetOldTableAside sees to it that using the store leaves that table as it is.
+	SetOldTableAside() error
+	// DropOldTable is for when the store has all its rows.
+	DropOldTable() error
+}
+
+// TwinIn returns a Twin that keeps both copies in one set of pages, as a browser does, so that one write commits both.
+func TwinIn(pages ListedPages) Successor {
+	return struct {
+		Erasable
+		shared
+	}{Twin(shared{pages}), shared{pages}}
+}
+
+// shared gives each copy a range of numbers. The old table lies below those.
+type shared struct{ Pages ListedPages }
+
+// copyRange is above every number of that release, and three such ranges fit a number in JavaScript.
+const copyRange = 1 << 50
+
+func firstOf(copy int) uint64 { return uint64(copy+1) * copyRange }
+
+// Lock implements Copies.
+func (s shared) Lock() error {
+	_, err := s.Pages.Lock()
+	return err
+}
+
+// Unlock implements Copies.
+func (s shared) Unlock() { s.Pages.Unlock() }
+
+// Read implements Copies.
+func (s shared) Read(copy int, number uint64) ([]byte, error) {
+	return s.Pages.Read(firstOf(copy) + number)
+}
+
+// Write implements Copies.
+func (s shared) Write(changes [2]map[uint64][]byte) error {
+	all := map[uint64][]byte{}
+	for copy, pages := range changes {
+		for number, page := range pages {
+			all[firstOf(copy)+number] = page
+		}
+	}
+	return s.write(all)
+}
+
+func (s shared) write(pages map[uint64][]byte) error {
+	pages[0] = []byte{format + 1} // Every write must have a page 0. The second release refuses this one as too new.
+	return s.Pages.Write(pages)
+}
+
+// Clear implements Copies. It keeps nothing, since nobody could look at it.
+func (s shared) Clear(copy int, _ bool) error { return s.drop(firstOf(copy), firstOf(copy+1)) }
+
+func (s shared) between(from, to uint64) ([]uint64, error) {
+	numbers, err := s.Pages.Numbers()
+	return slices.DeleteFunc(numbers, func(n uint64) bool { return n < from || n >= to }), err
+}
+
+func (s shared) drop(from, to uint64) error {
+	numbers, err := s.between(from, to)
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	gone := map[uint64][]byte{}
+	for _, number := range numbers {
+		gone[number] = nil
+	}
+	return s.write(gone)
+}
+
+func (s shared) OldTable() (rows Store, whole bool, err error) {
+	if err := s.Lock(); err != nil {
+		return nil, false, err
+	}
+	defer s.Unlock()
+	numbers, err := s.between(rootPage, copyRange)
+	if rows, whole = Memory(), true; err != nil || len(numbers) == 0 {
+		return rows, whole, err
+	}
+	seen := map[uint64]bool{}
+	var copyFrom func(number uint64, to Writer)
+	copyFrom = func(number uint64, to Writer) {
+		if seen[number] {
+			return
+		}
+		seen[number] = true
+		b, err := s.Pages.Read(number)
+		if err != nil {
+			Abort(err)
+		}
+		p := decodePage(b)
+		if p == nil {
+			whole = false
+			return
+		}
+		for i := range p.rows {
+			if key, value, _ := p.row(i); p.branch {
+				copyFrom(p.child(i), to)
+			} else if whole || to.Get(key) == nil {
+				to.Put(key, value)
+			}
+		}
+	}
+	err = rows.Update(func(w Writer) error {
+		if copyFrom(rootPage, w); !whole { // the damage may have cut the way to other pages
+			for _, number := range slices.Backward(numbers) {
+				copyFrom(number, w)
+			}
+		}
+		return nil
+	})
+	return rows, whole, err
+}
+
+func (s shared) SetOldTableAside() error { return nil }
+
+func (s shared) DropOldTable() error {
+	if err := s.Lock(); err != nil {
+		return err
+	}
+	defer s.Unlock()
+	return s.drop(rootPage, copyRange)
+}
