@@ -126,6 +126,21 @@ const restoreStores = `async (dump) => {
 	return true;
 }`
 
+// harmACopy deletes every page of one copy of a wallet's table, or changes a byte in each.
+const harmACopy = `async (harm) => {
+	const done = (r) => new Promise((resolve, reject) => { r.onsuccess = r.oncomplete = () => resolve(r.result); r.onerror = reject; });
+	const { name } = (await indexedDB.databases()).find(({ version }) => version === 2), [how, copy] = harm.split(" ");
+	const t = (await done(indexedDB.open(name))).transaction("pages", "readwrite", { durability: "strict" }), pages = t.objectStore("pages");
+	const numbers = await done(pages.getAllKeys()), inRange = (n) => numbers.filter((number) => number && Math.floor(number / 2 ** 50) === n);
+	for (const number of inRange(Number(copy))) {
+		const page = await done(pages.get(number));
+		page[20] ^= 1;
+		await done(how === "delete" ? pages.delete(number) : pages.put(page, number));
+	}
+	await done(t);
+	return inRange(Number(copy)).length ? inRange(0).length + " old pages" : "no such copy";
+}`
+
 func TestLong_FrozenWalletOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
 	t.Parallel()
 	var mill struct {
@@ -143,7 +158,10 @@ func TestLong_FrozenWalletOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(text), &answer))
 		return answer
 	}
-	for range 2 {
+	for _, harm := range []string{"", "", "delete 1", "change 2", "change 1", "delete 2"} {
+		if harm != "" {
+			require.Equal(t, "0 old pages", page.Eval(harmACopy, harm))
+		}
 		phone.Crash()
 		page = phone.Open(site.Origin)
 		page.See("Mill", "Get paid")

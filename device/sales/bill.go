@@ -45,7 +45,10 @@ func (t *Table) editBill(to protocol.AccountID, ref string, edit func(*bill)) {
 		t.store.Put(forgetBillKey(b, to, ref), nil)
 		t.rows++
 	}
-	t.write(key, b.walk)
+	if value := codec.Append(nil, b.walk); !bytes.Equal(value, t.store.Get(key)) {
+		t.Version++
+		t.store.Put(key, value)
+	}
 }
 
 // Ask notes what a single request is for. The amount counts only if the request is the account's own.
