@@ -80,7 +80,7 @@ func synced(t *testing.T) *[]string {
 func TestAKeyOutlastsAPowerCutUnderNoNameButItsOwn(t *testing.T) {
 	seen := synced(t)
 	written(t)
-	if !slices.Equal(*seen, []string{"a file", "steward.key"}) {
+	if !slices.Equal(*seen, []string{"keys", "a file", "steward.key"}) {
 		t.Errorf("synced: %q", *seen)
 	}
 }
