@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,13 +40,19 @@ func TestLong_EachBrowsersRowsKeepTheContract(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			phone := browsertest.NewPhone(t, engine)
 			phone.Open(bareSite(t, dir))
-			require.Equal(t, "failures: <nil>", phone.Await("the contract", `async () => {
+			phone.Await("the contract to start", `async () => {
 				globalThis.host = await import("/common/database.js");
 				await import("/wasm_exec.js");
 				const go = new Go();
-				await go.run((await WebAssembly.instantiateStreaming(fetch("/more/contract.wasm"), go.importObject)).instance);
-				return globalThis.outcome ?? "it crashed";
-			}`))
+				const { instance } = await WebAssembly.instantiateStreaming(fetch("/more/contract.wasm"), go.importObject);
+				go.run(instance).finally(() => (globalThis.outcome ??= "failures: it crashed"));
+				return true;
+			}`)
+			said := ""
+			for !strings.HasPrefix(said, "failures") {
+				said = phone.Until("the next transaction", `(last) => globalThis.outcome ?? (String(globalThis.updates) !== last && globalThis.updates)`, said)
+			}
+			require.Equal(t, "failures: <nil>", said)
 		})
 	}
 }
