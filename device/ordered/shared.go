@@ -22,7 +22,7 @@ type Successor interface {
 // TwinIn returns a Twin that keeps both copies in one set of pages, as a browser does, so that one write commits both.
 func TwinIn(pages ListedPages) Successor {
 	return struct {
-		Erasable
+		Store
 		shared
 	}{Twin(shared{pages}), shared{pages}}
 }
@@ -78,6 +78,23 @@ func (s shared) drop(from, to uint64) error {
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
+	return s.delete(numbers)
+}
+
+// Erase empties both copies in one write.
+func (s shared) Erase(bool) error {
+	if err := s.Lock(); err != nil {
+		return err
+	}
+	defer s.Unlock()
+	numbers, err := s.between(firstOf(0), firstOf(2))
+	if err != nil {
+		return err
+	}
+	return s.delete(numbers)
+}
+
+func (s shared) delete(numbers []uint64) error {
 	gone := map[uint64][]byte{}
 	for _, number := range numbers {
 		gone[number] = nil
