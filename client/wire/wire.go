@@ -74,8 +74,9 @@ const (
 	frameCrowded
 	frameNotices
 
-	frameHeader = 5
-	maxFrames   = 1 << 16
+	frameHeader   = 5
+	maxFrames     = 1 << 16
+	maxShortFrame = 64 << 10 // for the kinds that are copied or shown with no proof
 )
 
 func appendFrame(b []byte, kind byte, content []byte) []byte {
@@ -139,10 +140,32 @@ func readFrame(from io.Reader) (kind byte, content []byte, err error) {
 		return 0, nil, err
 	}
 	size := int64(binary.BigEndian.Uint32(header[1:]))
-	if content, err = io.ReadAll(io.LimitReader(from, size)); err == nil && int64(len(content)) < size {
+	switch kind = header[0]; {
+	case kind < frameHandover || kind > frameNotices:
+		_, err = io.CopyN(io.Discard, from, size)
+	case size > maxShortFrame && kind != frameResult && kind != frameHandover:
+		err = errBadReply
+	default:
+		content, err = readContent(from, size)
+	}
+	if err == io.EOF {
 		err = io.ErrUnexpectedEOF
 	}
-	return header[0], content, err
+	return kind, content, err
+}
+
+// readContent believes a size only once a good part has come. It then takes all the memory at once, since growing by steps takes twice as much.
+func readContent(from io.Reader, size int64) ([]byte, error) {
+	first := min(size, 1<<20)
+	start, err := io.ReadAll(io.LimitReader(from, first))
+	if err != nil || int64(len(start)) == size {
+		return start, err
+	} else if int64(len(start)) < first {
+		return nil, io.ErrUnexpectedEOF
+	}
+	content := make([]byte, size)
+	_, err = io.ReadFull(from, content[copy(content, start):])
+	return content, err
 }
 
 func decodeRefusal(b []byte) (*protocol.Error, error) {
