@@ -45,6 +45,7 @@ const (
 	partRipening                // the ripening
 	partReach                   // a sales.Reach
 	partOrdersMoved             // nothing
+	partMissedNews              // the state's missedNews
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -275,6 +276,8 @@ func (s *state) readPart(c *codec.Codec) {
 		s.usedNames = append(s.usedNames, readNumber(c))
 	case partNamesMoved:
 		s.namesMoved = true
+	case partMissedNews:
+		c.Struct(&s.missedNews)
 	case partOrdersMoved:
 		s.ordersMoved = true
 	case partTableVersion:

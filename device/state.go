@@ -23,6 +23,7 @@ type state struct {
 	turns   *turns            // nil until it has had one
 	roster  *protocol.Roster
 
+	missedNews  bool // the table could not store what the committee last said
 	ordersMoved bool // see adoptOrders
 
 	ripening   ripening

@@ -91,7 +91,7 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 		t = sales.Open(w, sales.Context{
 			Standpoint: sales.Standpoint{Roster: d.roster, Dropped: d.Life&dropped != 0, AtHome: d.atHome()},
 			Owner:      d.owner(), Account: d.Account, Device: d.Device, Log: (*ownPayments)(&d.state),
-			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window, DropLines: d.config.DropLines,
+			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window, DropLines: d.config.DropLines, MissedNews: d.missedNews,
 		})
 		if t.Version < d.noted.Version { // both copies have been deleted, or put back from a backup
 			t.Lose(d.noted)

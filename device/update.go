@@ -53,9 +53,16 @@ func (d *Device) keep(view *protocol.AccountView, work func(*sales.Table)) error
 	var recorded uint64
 	var undone []protocol.ActionKind
 	err := d.edit(func(t *sales.Table) {
+		if d.missedNews {
+			t.Touch() // so that it remembers that in the record's place
+		}
 		work(t)
 		recorded, undone = t.Recorded, t.Undone()
 	})
+	if d.missedNews != (err != nil) {
+		d.missedNews = !d.missedNews
+		d.unsaved = appendPart(d.unsaved, partMissedNews, &d.missedNews)
+	}
 	if err != nil {
 		return err
 	}

@@ -132,6 +132,24 @@ func TestATurnThatCannotBeSavedFailsAndLeavesNoTrace(t *testing.T) {
 	require.Equal(t, "good", w.play(step{"till", "takes", "r"}))
 }
 
+func TestADeviceThatCouldNotStoreItsNewsSaysThatItIsBehind(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	w.play(step{"phone", "syncs"})
+	rows := till.memory.Rows
+	till.memory.Rows = full{rows}
+	_, err := till.Sync(t.Context(), w.client(), client.PlanSync(till.Device, client.ForNews))
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	till.memory.Rows = rows
+	require.Equal(t, "open 0.00", w.play(step{"till", "finds", "a"}))
+	require.True(t, fixture.Must(till.Summary()).Behind)
+	w.play(step{"till", "reads"})
+	require.True(t, fixture.Must(till.Summary()).Behind, "it still lacks the news")
+	w.play(step{"till", "syncs"})
+	require.Equal(t, "confirmed 9.00", w.play(step{"till", "finds", "a"}))
+	require.False(t, fixture.Must(till.Summary()).Behind)
+}
+
 func TestABillThatWasNotSavedDoesNotComeBackInPlaceOfItsRetry(t *testing.T) {
 	w := newWorld(t)
 	till := w.shop()

@@ -17,8 +17,8 @@ import (
 func (s *session) refresh(why client.Reason, keeps *client.Appointment) (client.Exchanged, error) {
 	plan := client.Plan{Why: why, Keeps: keeps, Lines: recentPayments, Till: true, Card: true}
 	r, err := member.Account{Device: s.device}.Sync(s.ctx, s.Client, plan)
-	if err != nil && r.Account != nil {
-		slog.Warn("the device synced, but its history may not be up to date", "error", err)
+	if err != nil && (r.Refilled || r.Account != nil) {
+		slog.Warn("the device synced, but its history and bills may not be up to date", "error", err)
 	}
 	return r, err
 }

@@ -72,7 +72,7 @@ func syncCommand() *cobra.Command {
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)
 		}
 		result := syncResult{
-			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: r.Bills, Standing: standing,
+			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: r.Bills, Standing: standing, Behind: err != nil,
 			Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil && !r.Account.SalesOnly {
@@ -124,6 +124,7 @@ type syncResult struct {
 	Refused  []device.Received   `json:"receipts_refused,omitempty"`
 	Bills    []sales.PaidBill    `json:"bills_paid,omitempty"`
 	Standing []member.Instalment `json:"standing_paid,omitempty"`
+	Behind   bool                `json:"behind,omitzero"` // it could not fetch or store all its news
 	HandedIn int                 `json:"handed_in,omitzero"`
 	ComeBack int                 `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
 	Balance  *protocol.Amount    `json:"balance,omitzero"`     // the account's, if signal lasted

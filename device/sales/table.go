@@ -26,6 +26,8 @@ type Context struct {
 	// Window is how many rows the table keeps even though their receipts can no longer be good.
 	Window    int
 	DropLines bool // as in device.Config
+
+	MissedNews bool // some could not be stored, so the table is Behind, though it could not note that
 }
 
 // A Log has the device's own latest payments. It keeps each until the table has it, so paying never writes to the table.
@@ -123,6 +125,9 @@ func Open(store ordered.Writer, c Context) *Table {
 	} else {
 		t.read([]byte{theHead}, t.head.walk)
 	}
+	if c.MissedNews {
+		t.Behind = max(t.Behind, 1)
+	}
 	t.opened = codec.Append(nil, t.head.walk)
 	if t.owner != c.Owner || t.Epoch > c.Roster.Epoch() {
 		ordered.Abort(fmt.Errorf("%w (they do not belong with its log)", ordered.ErrCorrupt))
@@ -143,6 +148,9 @@ func Open(store ordered.Writer, c Context) *Table {
 	t.Epoch, t.dropped, t.atHome = c.Roster.Epoch(), c.Dropped, c.AtHome
 	return t
 }
+
+// Touch has the head written even if the transaction does not change it.
+func (t *Table) Touch() { t.opened = nil }
 
 // Close ends the work.
 func (t *Table) Close() {
