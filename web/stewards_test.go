@@ -68,6 +68,17 @@ func TestLong_PartsAreSuggestedOnlyIfAllTheDevicesTogetherCanPay(t *testing.T) {
 	})
 }
 
+func TestLong_TheConsoleMarksATillForStaffAndDoesNotOfferToMakeItMain(t *testing.T) {
+	c := up(t)
+	account := c.OpenAccount("Mill Bakery", 400_00).Account
+	c.AddDevice(account, "Phone", 60_00)
+	c.Order(protocol.Action{Kind: protocol.AddDevice, Account: account, Key: protocol.PublicKeyOf(fixture.Key("till")), ReceiveOnly: true})
+	office := newWorkstation(t, c).signIn(c.StewardFile())
+	office.Press("Members", "Mill Bakery")
+	office.See("Till for staff")
+	require.NotContains(t, office.Text(), "Make main")
+}
+
 func TestLong_AClosedAccountsTillSaysSoAndOffersNoCredit(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
 		c := up(t)
