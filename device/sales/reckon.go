@@ -93,7 +93,7 @@ func (b *Issued) sortRefunds(known map[string]Transfer) {
 		}
 	}
 	// Only a new refund is a reason to look, since a discount stays one when a second payment comes.
-	if b.Asked > 0 && b.covered() && slices.ContainsFunc(b.Payments, func(p Transfer) bool { return p.Refunded > known[p.spend()].Refunded }) {
+	if b.Asked > 0 && (wasCovered || b.covered()) && slices.ContainsFunc(b.Payments, func(p Transfer) bool { return p.Refunded > known[p.spend()].Refunded }) {
 		b.giveBack(excess)
 	}
 }
