@@ -2,13 +2,15 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"iter"
+	"strings"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// BadCursor refuses a Bookmark that is garbled, is another account's, or may be of history that was lost.
+// BadCursor refuses a Bookmark that is garbled, is another account's, is from a reader who is shown other lines, or may be of history that was lost.
 const BadCursor protocol.Code = "bad_cursor"
 
 // A Bookmark is the place in an account's statement just after some line. It holds at every node and for ever, unless a loss is accepted.
@@ -17,17 +19,32 @@ type Bookmark struct {
 	account       protocol.AccountID
 	epoch         uint32 // in which it was made
 	height, lines uint64 // It is after so many lines of that height.
+	// mark is a digest of those lines, since a till for staff is shown fewer than other readers are. Bookmarks from version 2 have none.
+	mark uint32
+}
+
+// pass moves a bookmark past the next line.
+func (b *Bookmark) pass(line protocol.Line) {
+	if line.Height != b.height {
+		b.height, b.lines, b.mark = line.Height, 0, 0
+	}
+	digest := protocol.HashOf(fmt.Appendf(nil, "%d %d %d %d %d %d", b.mark, line.From, line.To, line.Amount, line.Device, line.Seq))
+	b.lines, b.mark = b.lines+1, max(1, binary.BigEndian.Uint32(digest[:]))
 }
 
 // String ends in check digits, since a bookmark that was cut short or mistyped would skip or repeat lines without a word.
 func (b Bookmark) String() string {
 	text := fmt.Sprintf("%d-%d-%d-%d", uint32(b.account), b.epoch, b.height, b.lines)
+	if b.mark != 0 {
+		text += fmt.Sprintf("-%d", b.mark)
+	}
 	return fmt.Sprintf("%s-%.4s", text, protocol.HashOf([]byte(text)))
 }
 
 // ParseBookmark undoes String. An empty text is the start.
 func ParseBookmark(text string) (b Bookmark, _ error) {
-	_, _ = fmt.Sscanf(text, "%d-%d-%d-%d", (*uint32)(&b.account), &b.epoch, &b.height, &b.lines) // what it cannot read differs below
+	numbers := text[:max(0, strings.LastIndex(text, "-"))]
+	_, _ = fmt.Sscanf(numbers, "%d-%d-%d-%d-%d", (*uint32)(&b.account), &b.epoch, &b.height, &b.lines, &b.mark) // what it cannot read differs below
 	if text != "" && text != b.String() {
 		return b, protocol.Errorf(BadCursor, "%.60q is not a cursor; give the one that the last statement ended with", text)
 	}
@@ -70,25 +87,29 @@ func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line
 		if q.Limit > 0 {
 			q.Limit = int(min(uint64(q.Limit)+start.lines, protocol.MaxPage))
 		}
-		at := Bookmark{account: x.Account, epoch: roster.Epoch()}
+		at, found := Bookmark{account: x.Account, epoch: roster.Epoch()}, start.mark == 0
 		for line, err := range r.Statement(ctx, q) {
 			if err != nil {
 				yield(line, err)
 				return
 			}
-			if at.lines++; line.Height != at.height {
-				at.height, at.lines = line.Height, 1
-			}
+			at.pass(line)
+			found = found || at.height == start.height && at.mark == start.mark
 			early := line.Confirmed < x.From || at.height < start.height || at.height == start.height && at.lines <= start.lines
 			late := x.Until != 0 && line.Confirmed >= x.Until
 			if early && x.Newest || late && !x.Newest {
 				return
 			} else if early || late {
 				continue
+			} else if !found {
+				break
 			}
 			if x.After, count = at, count+1; !yield(line, nil) || count == x.Limit {
 				return
 			}
+		}
+		if !found && max(height, at.height) >= start.height { // Nodes that are behind the bookmark have nothing new yet.
+			yield(protocol.Line{}, protocol.Errorf(BadCursor, "that cursor was given to a key that is shown other lines, as a till for staff is; go on with that key, or read the statement again without it"))
 		}
 	}
 }

@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -68,4 +70,46 @@ func TestAnExtractOfAPeriodThatHasEndedWaitsUntilTheLedgerHasClosedIt(t *testing
 		time.AfterFunc(50*time.Second, func() { n.Pass(30 * time.Second) })
 		require.Equal(t, 1, fixture.Must(count()), "the line that was dated back")
 	})
+}
+
+func TestABookmarkGivesEachLineOnceOrIsRefusedWhoeverReadsOn(t *testing.T) {
+	n := newNetwork(t)
+	key, office, till, buyer := n.openEmpty(false), n.blank(), n.blank(), n.newMember(1000)
+	require.NoError(t, n.client().Enrol(n.soon(), office.Device, key.Account, NewDevice{}, key.Private()))
+	require.NoError(t, n.client().Enrol(n.soon(), till.Device, key.Account, NewDevice{ReceiveOnly: true}, key.Private()))
+	buyer.pay(office, 5)
+	buyer.sync()
+	office.sync()
+	office.pay(buyer, 2) // A till for staff is not shown this, but is shown the refund in the same block.
+	fixture.Must(office.Spend(device.Bill{To: buyer.account(), Amount: 1, Refund: protocol.SpendID{Device: buyer.Identity().Device, Seq: 1}}))
+	office.sync()
+	read := func(m member, after string, limit int) (amounts []protocol.Amount, next string, _ error) {
+		x := Extract{Account: key.Account, After: fixture.Must(ParseBookmark(after)), Limit: limit}
+		for line, err := range n.client().Reader(m.Identity().Key).Extract(n.soon(), &x) {
+			if err != nil {
+				return amounts, "", err
+			}
+			amounts = append(amounts, line.Amount)
+		}
+		return amounts, x.After.String(), nil
+	}
+	for _, c := range []struct {
+		first, other member
+		limit        int
+		rest         []protocol.Amount
+	}{{till, office, 0, nil}, {office, till, 2, []protocol.Amount{1}}, {office, till, 3, nil}} {
+		_, cursor, err := read(c.first, "", c.limit)
+		require.NoError(t, err)
+		rest, _, err := read(c.first, cursor, 0)
+		require.NoError(t, err)
+		require.Equal(t, c.rest, rest)
+		rest, _, err = read(c.other, cursor, 0)
+		fixture.WantCode(t, err, BadCursor)
+		require.Empty(t, rest)
+	}
+
+	released := fmt.Sprintf("%d-%d-%d-1", uint32(key.Account), n.Roster().Epoch(), n.Height())
+	rest, _, err := read(office, fmt.Sprintf("%s-%.4s", released, protocol.HashOf([]byte(released))), 0)
+	require.NoError(t, err)
+	require.Equal(t, []protocol.Amount{1}, rest, "after a cursor as version 2 gave it")
 }
