@@ -57,7 +57,7 @@ func refuseLeftOutBalances(source *table.Table, rows []table.Row) error {
 	return nil
 }
 
-// figures are what a column holds, apart from blanks and zeros.
+// figures are what a column holds, apart from blanks, zeros and dates.
 type figures struct {
 	first                 *table.Row
 	above, below, largest protocol.Amount // the first two are sums, on each side of zero
@@ -67,7 +67,7 @@ type figures struct {
 func readFigures(rows []table.Row, at int) (c figures) {
 	for i, row := range rows {
 		amount, isAmount := figureIn(row.Cells[at])
-		if isAmount && amount == 0 {
+		if isAmount && amount == 0 || !isAmount && table.IsWhen(row.Cells[at]) {
 			continue
 		} else if c.first == nil {
 			c.first = &rows[i]

@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -81,6 +82,57 @@ func TestASubtotalOpensNoAccountWhereverItStands(t *testing.T) {
 	})
 }
 
+func TestAFooterOrAStaleSubtotalOpensNoAccount(t *testing.T) {
+	const two = "name;limit\nElm;100\nOak;200\n"
+	wantLists(t, map[string]string{
+		two + "Total North;350\nAsh;500": "line 4",
+		two + "Total North East;250":     "line 4",
+		two + "Sum;350":                  "line 4",
+		two + "Count:;2":                 "line 4",
+		two + "Number of members;2":      "line 4",
+		two + "2 members;300":            "line 4",
+		two + "Carried forward;300\nBrought forward;300\nAsh;50":                          "and so does line 5",
+		two + "Count Basie;350":                                                           "",
+		"member no;name;limit\n1;Elm;100\n2;Total Gas;350":                                "",
+		"name;limit;note\nElm;500;\nOak;500;\nAsh;1000;farms together with Oak\nYew;500;": "",
+	})
+}
+
+func TestALoneSubtotalThatOnlyItsSumMarksOpensNoAccount(t *testing.T) {
+	if knownbug.Shown(t, 2269, "South is read as a member") {
+		return
+	}
+	if list, err := steward.ParseMembers([]byte("name,limit\nElm,100\nOak,200\nAsh,500\nYew,700\nSouth,1200")); err == nil && len(list.Members) == 5 {
+		t.Error("South is read as a member")
+	}
+}
+
+func TestALimitThatACommaCutInAShortRowIsNotMisread(t *testing.T) {
+	if knownbug.Shown(t, 2270, "12,50 is read as 12.00") {
+		return
+	}
+	if list, err := steward.ParseMembers([]byte("name,limit,member_no\nElm,100,49\nOak,12,50")); err == nil && list.Members[1].Limit != 12_50 {
+		t.Errorf("12,50 is read as %s", list.Members[1].Limit)
+	}
+}
+
+func TestADateOrAnHourIsNotTakenForABalance(t *testing.T) {
+	wantLists(t, map[string]string{
+		"name;limit;due\nElm;100;2027-02-01":                                               "",
+		"name;limit;opening;closing\nElm;100;09:00;5:30 PM":                                "",
+		"name;limit;opening balance;Balance date\nElm;100;5;1/1/27\nOak;100;-5;1 Jan 2027": "",
+		"name;limit;due\nElm;100;2027":                                                     "which may be a balance",
+		"name;limit;due\nElm;100;1.25.000":                                                 "which may be a balance",
+	})
+}
+
+func TestAFileOfLimitsWithTwoAccountsInARowIsRefused(t *testing.T) {
+	_, err := steward.ParseLimits([]byte("account;new account;limit\n10000119;10000216;5"))
+	require.ErrorContains(t, err, "line 2: the account could be")
+	_, err = steward.ParseLimits([]byte("account no;account balance;old account;total;limit\n10000119;7;10000216;9;5"))
+	require.NoError(t, err)
+}
+
 func TestBalancesUnderOtherHeadingsAreNotLeftOut(t *testing.T) {
 	const left = "which may be a balance"
 	wantLists(t, map[string]string{
@@ -144,6 +196,7 @@ func TestAnAmountThatACommaMayHaveCutIsRefusedButNumbersSideBySideAreNot(t *test
 		"name,limit,balance,member_no\nAda,500,120.5,17\nBen,500,-120.5,018":            false,
 		"name,balance,limit,member_no\nAda,120,500,17\nBen,-120,500,018":                false,
 		"member_no,balance,limit,name\n1,120,500.00,Ada\n2,-120,500.00,Ben":             false,
+		"account,name,balance,limit,credit_left,last_used\n10000119,Ada,0,1,250.00,505": true,
 		"account,limit,name\n10000119,1,250.00":                                         true,
 		"account,name,balance,limit,credit_left,last_used\n10000119,Ada,-95,600,120.5,": false,
 	} {

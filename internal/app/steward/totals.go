@@ -2,6 +2,7 @@ package steward
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,6 +16,8 @@ import (
 var (
 	totalNames = protocol.Words("total totals totales subtotal subtotals totaal totale totalt totaux gesamt gesamtsumme summe zwischensumme итого всего 合計 合计 小計 小计")
 	totalHints = append(protocol.Words("sum sums suma somme somma soma summa tot ttl overall combined altogether together razem jumla jumlah toplam"), totalNames...)
+	// footer matches the whole name of a row that sums a list up without the word total.
+	footer = regexp.MustCompile(`^(sum|count|average|((number|no|count) of|\d+) (members|accounts|rows|records)|(balance )?(carried|brought) (forward|over))$`)
 )
 
 // refuseTotals finds the rows that add up those above or below them. It names them together, since one that is left
@@ -112,7 +115,7 @@ func (row listed) isNamedTotal(previous listed, run tally) bool {
 	at := slices.IndexFunc(row.words, func(word string) bool { return slices.Contains(totalNames, word) })
 	switch {
 	case at < 0:
-		return slices.Equal(row.words, []string{"average"})
+		return footer.MatchString(strings.Join(row.words, " "))
 	case len(row.words) == 1, table.HasWord(row.Name, "subtotal", "sub", "sous", "grand", "page", "running", "members"),
 		protocol.NameKey(row.Name) == "general total", at == 0 && (row.words[1] == "for" || row.words[1] == "of"):
 		return true
@@ -122,11 +125,14 @@ func (row listed) isNamedTotal(previous listed, run tally) bool {
 		return true
 	}
 	return !row.usual && (len(row.words) == 2 && run.terms == 1 && row.Balance == run.balance ||
-		at == len(row.words)-1 && previous.Line < row.Line && (row.Limit == 0 || row.Limit >= previous.Limit))
+		previous.Line < row.Line && (row.Limit > previous.Limit || at == len(row.words)-1 && (row.Limit == 0 || row.Limit == previous.Limit)))
 }
 
+// hasHint looks for a word for a total in the name, or in another cell that is as short as a label.
 func (row listed) hasHint() bool {
-	return slices.ContainsFunc(row.Cells, func(cell string) bool { return table.HasWord(cell, totalHints...) })
+	return slices.ContainsFunc(row.Cells, func(cell string) bool {
+		return (cell == row.Name || strings.Count(cell, " ") < 3) && table.HasWord(cell, totalHints...)
+	})
 }
 
 // standsOut reports whether a row whose limit is the sum of a section's is unlike a member in another way too.

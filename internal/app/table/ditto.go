@@ -3,6 +3,7 @@ package table
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -47,10 +48,13 @@ func (t *Table) isRow(line string) bool {
 	return t.fills(cells) || t.fills(plain) || t.isFaultyRow(plain)
 }
 
+// street matches a part of an address that follows a comma, such as " 14 Quay Rd".
+var street = regexp.MustCompile(`^ \d+\pL? \p{Lu}\pL+ \p{Lu}`)
+
 // isFaultyRow reports whether some cells are as many as a row's, with no plain words in place of an amount.
 func (t *Table) isFaultyRow(cells []string) bool {
 	for at, cell := range cells {
-		if t.columnAt(at).Amount && strings.ContainsFunc(cell, unicode.IsLetter) && !strings.ContainsFunc(cell, unicode.IsDigit) {
+		if t.columnAt(at).Amount && (strings.ContainsFunc(cell, unicode.IsLetter) && !strings.ContainsFunc(cell, unicode.IsDigit) || street.MatchString(cell)) {
 			return false
 		}
 	}
@@ -64,7 +68,7 @@ func (t *Table) fills(cells []string) bool {
 		if !c.Needed || at >= len(cells) || strings.TrimSpace(cells[at]) == "" {
 			return c.Needed
 		}
-		return c.Amount && !isAmount(strings.Trim(cells[at], "\" \n"))
+		return c.Amount && figureIn(strings.Trim(cells[at], "\" \n")) == ""
 	})
 }
 

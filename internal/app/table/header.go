@@ -14,6 +14,8 @@ type Column struct {
 	Also   []string
 	Needed bool
 	Amount bool // its cells are amounts
+	// Results are headings for an amount that is worked out from this one, less Name and "to". A later column with one is its rival.
+	Results []string
 	// Expects says which numbers are believed here, though they could be the end of an amount in the cell before.
 	Expects Numbers
 }

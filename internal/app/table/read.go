@@ -111,7 +111,7 @@ type rowCheck func(cells []string) error
 
 // Each calls take for every row that has something in it. An error of take's comes back with the line's number.
 func (t *Table) Each(take func(Row) error) error {
-	checks, gap := slices.Concat([]rowCheck{t.checkDittos}, t.unitChecks(), t.rivalChecks()), false
+	checks, gap := slices.Concat([]rowCheck{t.checkDittos}, t.unitChecks(), t.sideChecks(), t.rivalChecks()), false
 	for rows, found := newReader(t.body, t.separator), false; ; {
 		start := rows.InputOffset()
 		cells, err := rows.Read()
@@ -155,9 +155,4 @@ func newReader(text string, separator rune) *csv.Reader {
 
 func isBlank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" })
-}
-
-func isAmount(cell string) bool {
-	_, err := protocol.ParseSignedAmount(cell)
-	return err == nil
 }

@@ -3,46 +3,105 @@ package table
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// These words say that a column's amounts come before, or take the place of, those of another.
+// A column that is left out may hold what the author meant to be read: a revised amount, or a second list of people.
+
 var (
-	earlierWords = []string{"old", "previous", "prior", "opening", "beginning", "starting", "initial", "gross", "anterior", "inicial", "bruto"}
-	laterWords   = []string{"new", "net", "final", "closing", "ending", "end", "carried", "revised", "corrected", "adjusted", "updated", "proposed", "approved", "payable", "nuevo", "neto"}
+	// otherWords say that a column's amounts come before those of another, or are a part of them.
+	otherWords = strings.Fields("old previous prior opening beginning starting initial gross anterior inicial bruto used unused left remaining available")
+	// laterWords say that they take the place of another's.
+	laterWords = strings.Fields("new net final closing ending end carried revised corrected adjusted updated proposed approved payable nuevo neto")
 )
 
 // isRival reports whether a column that is left out may be the one that was meant, in place of c under its heading.
-func (c Column) isRival(heading, other string) bool {
-	akin := HasWord(other, c.Name) || HasWord(other, c.Also...)
-	later := HasWord(other, laterWords...) && (akin || slices.Contains(laterWords, nameIn(other)) || HasWord(other, "pay", "forward"))
+// A sum is worked out from left to right, so it matters whether the other column follows: net and VAT come before an amount.
+func (c Column) isRival(heading, other string, follows bool) bool {
+	other = strings.ReplaceAll(strings.ToLower(other), "new"+c.Name, "new "+c.Name) // NewLimit
+	akin, name := HasWord(other, c.Name) || HasWord(other, c.Also...), nameIn(other)
+	rest := slices.DeleteFunc(protocol.Words(period.ReplaceAllString(other, " ")), func(word string) bool {
+		return word == c.Name || word == "to" || slices.Contains(c.Also, word) || IsCurrency(word)
+	})
+	if !c.Amount {
+		return akin && len(rest) == 1 && slices.Contains(laterWords, rest[0])
+	}
+	later := HasWord(other, laterWords...) && (akin || slices.Contains(laterWords, name) && name != "end" || HasWord(other, "pay", "forward")) || name == "change to"
+	if follows {
+		later = later || akin && len(rest) == 0 || slices.Contains(c.Results, strings.Join(rest, " "))
+	} else if slices.Equal(rest, []string{"net"}) {
+		later = false
+	}
 	if nameIn(heading) == c.Name {
 		return later && !HasWord(heading, laterWords...)
 	}
-	return later || akin && !HasWord(other, earlierWords...)
+	return later || akin && !HasWord(other, otherWords...)
 }
 
-// rivalChecks refuse a row that has two different amounts, either of which could be the one to read.
+// rivalChecks refuse a row that has two different figures, either of which could be the one to read.
 func (t *Table) rivalChecks() (checks []rowCheck) {
 	for _, c := range t.columns {
 		own, found := t.places[c.Name]
-		if !found || !c.Amount {
+		if !found || !c.Amount && !c.Needed {
 			continue
 		}
 		for _, other := range t.LeftOut() {
-			if !c.isRival(t.Headings[own], t.Headings[other]) {
+			if !c.isRival(t.Headings[own], t.Headings[other], other > own) {
 				continue
 			}
 			checks = append(checks, func(cells []string) error {
 				read, _ := protocol.ParseSignedAmount(cells[own]) // its reader refuses a bad one
-				if rival, err := protocol.ParseSignedAmount(cells[other]); err != nil || rival == read {
+				figure := figureIn(cells[other])
+				if rival, err := protocol.ParseSignedAmount(figure); figure == "" || figure == cells[own] || err == nil && rival == read {
 					return nil
 				}
-				return fmt.Errorf("the %s could be %.40q under %.40q, or %q under %.40q; call the right column %[1]q, and remove the other",
+				return fmt.Errorf("the %s could be %.40q under %.40q, or %.40q under %.40q; call the right column %[1]q, and remove the other",
 					c.Name, cells[own], t.Headings[own], cells[other], t.Headings[other])
 			})
 		}
 	}
 	return checks
+}
+
+// sideChecks refuse a second list that stands beside the first, under the same headings or none.
+func (t *Table) sideChecks() (checks []rowCheck) {
+	for shift := 1 - len(t.Headings); shift < len(t.Headings); shift++ {
+		if slices.ContainsFunc(t.columns, func(c Column) bool { return c.Needed && !t.couldRepeat(c, t.places[c.Name]+shift) }) {
+			continue
+		}
+		checks = append(checks, func(cells []string) error {
+			var second []string
+			for _, c := range t.columns {
+				if !c.Needed {
+					continue
+				}
+				own, cell := cells[t.places[c.Name]], cells[t.places[c.Name]+shift]
+				if c.Amount && figureIn(cell) == "" || !c.Amount && !areOfAKind(own, cell) {
+					return nil
+				}
+				second = append(second, cell)
+			}
+			return fmt.Errorf("it seems to have a second row beside the first, with %.40q; put that on a line of its own, or remove it", second)
+		})
+	}
+	return checks
+}
+
+// couldRepeat reports whether the column at a place is left out, and has no heading or one for c.
+func (t *Table) couldRepeat(c Column, at int) bool {
+	if at < 0 || at >= len(t.Headings) || t.columnAt(at).Name != "" {
+		return false
+	}
+	name := strings.TrimRight(nameIn(t.Headings[at]), " 0123456789")
+	return t.Headings[at] == "" || name == c.Name || slices.Contains(c.Also, name)
+}
+
+// areOfAKind reports whether two cells are both account numbers, or could both be names.
+func areOfAKind(own, other string) bool {
+	if isAccount(own) {
+		return isAccount(other)
+	}
+	return figureIn(other) == "" && !IsWhen(other) && len(protocol.Words(other)) > 0
 }

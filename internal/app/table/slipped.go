@@ -22,6 +22,7 @@ const (
 var (
 	beforeComma = regexp.MustCompile(`^[-+(\x{2212}]?([\pL\p{Sc}]*)\.?[ \x{a0}]?-?\d(?:[\d '\x{2019}\x{a0}\x{2009}\x{202f}]|\.\d{3})*$`)
 	afterComma  = regexp.MustCompile(`^(?:(?:[1-9]|\d{2,3})[ \x{a0}]?([\pL\p{Sc}]*)[-.)/=]*|\d{3}\.\d*(?:\D.*)?)$`)
+	thousands   = regexp.MustCompile(`^[1-9],\d{3}\b`)
 	// Nobody groups the digits of one amount as in 0,500 or 2027,500.
 	misgrouped = regexp.MustCompile(`^-?(0|\d{4,}),\d{3}`)
 )
@@ -55,7 +56,7 @@ func (t *Table) findCut(cells []string, typed string) int {
 		switch {
 		case own.Amount && (len(cells) > len(t.Headings) || next.cannotHold(tail)):
 			return at
-		case own.Needed && !next.Amount && next.Expects == WholeNumbers && len(head) == 1 && head != "0" && len(tail) == 3: // nobody has a limit of 1.00
+		case own.Needed && !next.Amount && next.Expects != NoNumbers && thousands.MatchString(head+","+tail): // nobody has a limit of 1.00
 			return at
 		case misgrouped.MatchString(head + "," + tail), next.Expects == AnyNumbers, next.Expects == WholeNumbers && !strings.Contains(tail, "."):
 		case own.Amount && !next.Amount, t.amountsFitOneOn(cells, at):

@@ -17,7 +17,7 @@ import (
 )
 
 func read(file string) (rows []string, err error) {
-	source, err := table.Open([]byte(file), table.Column{Name: "name", Needed: true}, table.Column{Name: "limit", Also: []string{"credit limit"}, Needed: true, Amount: true})
+	source, err := table.Open([]byte(file), table.Column{Name: "name", Needed: true}, table.Column{Name: "limit", Also: []string{"credit limit"}, Needed: true, Amount: true, Results: []string{"pay", "due", "total", "take home"}})
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +139,63 @@ func TestOfTwoColumnsThatCouldBeMeantNeitherIsGuessed(t *testing.T) {
 		"name;limit;Limit (revised)\nOak;2;3":    "line 2: the limit could be",
 		"name;credit limit;limit 2027\nOak;2;3":  "line 2: the limit could be",
 	})
+}
+
+func TestAColumnThatRevisesOrWorksOutTheAmountIsNotLeftOut(t *testing.T) {
+	files := map[string]string{}
+	for _, heading := range []string{"Limit due", "To pay", "Take-home", "Total", "Limit (EUR)", "Limit 2027", "NewLimit", "Change to"} {
+		files["name;limit;"+heading+"\nOak;2;3"] = "line 2: the limit could be"
+	}
+	for _, cell := range []string{"1,500", "€80.00", "80 EUR", "80/-", "80.125"} {
+		files["name;new limit;limit\nOak;"+cell+";2"] = "line 2: the limit could be"
+	}
+	wantRefusals(t, files)
+}
+
+func TestNoRowBesideOrAboveTheTableIsLeftOut(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"name;limit;;;\nOak;2;;Ash;2":            "line 2: it seems to have a second row",
+		"name;limit;name 2;limit 2\nOak;2;Ash;2": "line 2: it seems to have a second row",
+		";;name;limit\nAsh;2;Oak;2":              "line 2: it seems to have a second row",
+		"Ash;1,500\nname;limit\nOak;2":           "line 1: it looks like a row",
+		"Ash;€12\nname;limit\nOak;2":             "line 1: it looks like a row",
+	})
+}
+
+func TestAScaleIsSeenInATitleOrBesideTheAmount(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"Amounts x100\nname,limit\nOak,200":    "line 1",
+		"Amounts × 1,000\nname,limit\nOak,2":   "line 1",
+		"Amounts in ¢\nname,limit\nOak,200":    "line 1",
+		"name,limit (Thousand credits)\nOak,2": "line 1",
+		"name,limit (1/100)\nOak,200":          "line 1",
+		"name,limit,\nOak,200,cents":           "line 2: its unit",
+		"name,limit,currency\nOak,200,GBp":     "line 2: its unit",
+		"name,limit,currency\nOak,200,ct":      "line 2: its unit",
+		"name,limit,\nOak,2,EUR\nAsh,2,USD":    "line 3: its unit",
+	})
+}
+
+func TestWhatChangesNoAmountIsPassedOver(t *testing.T) {
+	files := []string{
+		"With the rise of 3 per cent\nname,limit\nMill,7",
+		"In euros and cents\nname,limit\nMill,7",
+		"name;net;vat;limit\nMill;6;1;7",
+		"name;limit;start;end\nMill;7;9;17",
+		"name;limit;due;running total;pay period\nMill;7;01.02.2027;70;3",
+		"name;limit 2026;limit\nMill;6;7",
+		"name;credit limit;limit used\nMill;7;2",
+		"name,limit,\nMill,7,owes a few cents",
+		"name,limit,address\nMill,7,\"Mill Farm\nUnit 2, 14 Quay Rd, Northby\"",
+	}
+	for note := range strings.SplitSeq("credit units|Ferrowmere credits|monthly|after tax|incl. VAT|max|Jan-27|2027-01|Q1|1-7 Jan|week ending 8 Jan|enero|zł|S/|FCFA", "|") {
+		files = append(files, "name,Limit ("+note+")\nMill,7")
+	}
+	for _, file := range files {
+		if rows, err := read(file); assert.NoError(t, err, file) {
+			assert.Equal(t, []string{"Mill=7.00"}, rows, file)
+		}
+	}
 }
 
 func TestEachDayEndsWhereTheNextBeginsInEveryZone(t *testing.T) {

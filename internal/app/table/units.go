@@ -15,9 +15,10 @@ import (
 
 // These lists hold words as protocol.Words gives them.
 var (
-	plainWords    = strings.Fields("in en unit units unidades credits creditos optional required net neto new to pay as at of on for")
-	currencyNames = strings.Fields("euro euros dollar dollars dolares pound pounds peso pesos franc francs rupee rupees shilling shillings soles reais rand naira kr rs ksh")
-	scaleWords    = strings.Fields("cent cents centavos centimos centimes pence pennies paise thousands millions millones milliers tausend lakhs 000s")
+	plainWords = strings.Fields("in en unit units unidades credit credits creditos optional required net neto new to pay as at of on for de " +
+		"total due paid payable wage wages salary max maximum current after incl including tax vat deductions week weekly month monthly ending")
+	currencyNames = strings.Fields("euro euros dollar dollars dolares pound pounds peso pesos franc francs rupee rupees shilling shillings soles reais rand naira kr rs ksh yen yuan zl zł zloty kc kč fcfa cfa s/ rp")
+	scaleWords    = strings.Fields("cent cents centavos centimos centimes pence pennies paise hundred hundreds hundredths thousand million thousands millions millones milliers tausend lakhs 000s")
 )
 
 // currencyCodes are those of ISO 4217, less the few that are plain words. x/text has them too, but would add 300 kB to every wallet.
@@ -27,9 +28,13 @@ var currencyCodes = strings.Fields(`AED AFN AMD ANG AOA ARS AUD AWG AZN BAM BBD 
 	NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SOS SRD SSP STN SYP SZL THB TJS TMT TND TRY
 	TTD TWD TZS UAH UGX USD UYU UZS VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG`)
 
-// period matches a date, a month, a week or a year, which says when an amount holds and not what it means.
-var period = regexp.MustCompile(`(?i)\b(\d{1,4}[-/.]\d\d?[-/.]\d{1,4}|(week|wk|w) ?\d\d?|20\d\d|(\d\d?(st|nd|rd|th)? )?` +
-	`(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)( \d\d?)?)\b`)
+var (
+	// ownUnit matches the ledger's unit under its cooperative's name.
+	ownUnit = regexp.MustCompile(`\p{Lu}\p{Ll}{5,} [Cc]redits?\b`)
+	// factor matches a scale in signs, and noScale matches words that only sound like one.
+	factor  = regexp.MustCompile(`(?i)(\bx|[×*]) ?1[,. ]?00+\b|['’]000|¢`)
+	noScale = regexp.MustCompile(`(?i)\b(per[- ]cent|and (cents|pence))\b`)
+)
 
 // IsCurrency reports whether a word is the name, code or sign of a whole unit of money.
 func IsCurrency(word string) bool {
@@ -44,21 +49,21 @@ func IsCurrency(word string) bool {
 // unitOf returns the currency that a heading has in brackets, if any, and whether all that it has there is understood.
 func unitOf(heading string) (unit string, understood bool) {
 	_, note, _ := strings.Cut(strings.ReplaceAll(heading, "（", "("), "(")
-	for _, word := range strings.FieldsFunc(period.ReplaceAllString(note, " "), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("()）,.:*", r) }) {
+	for _, word := range strings.FieldsFunc(period.ReplaceAllString(ownUnit.ReplaceAllString(note, " "), " "), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("()）,.:*", r) }) {
 		if IsCurrency(word) {
 			unit = protocol.Fold(word)
 		} else if !slices.Contains(plainWords, protocol.Fold(word)) {
 			return "", false
 		}
 	}
-	return unit, !strings.ContainsAny(heading, "%‰")
+	return unit, !strings.ContainsAny(heading, "%‰") && !namesScale(note)
 }
 
 // namesScale reports whether a text speaks of parts or multiples of a unit.
 func namesScale(text string) bool {
+	text = noScale.ReplaceAllString(text, " ")
 	words := " " + strings.Join(protocol.Words(text), " ") + " "
-	return HasWord(text, scaleWords...) || strings.Contains(words, " minor units ") || strings.Contains(words, " en miles ") ||
-		strings.Contains(text, "'000") || strings.Contains(text, "’000")
+	return HasWord(text, scaleWords...) || strings.Contains(words, " minor units ") || strings.Contains(words, " en miles ") || factor.MatchString(text)
 }
 
 // checkUnits refuses headings under which amounts may not be whole units of one currency.
@@ -88,12 +93,14 @@ func (t *Table) unitChecks() (checks []rowCheck) {
 	for _, at := range t.LeftOut() {
 		name, first := nameIn(t.Headings[at]), ""
 		ofMoney := slices.Contains([]string{"currency", "currency code", "ccy", "cur", "curr", "moneda", "divisa", "devise"}, name)
-		if !ofMoney && !HasWord(name, "unit", "units", "unidad", "scale") {
+		beside := t.Headings[at] == "" && t.columnAt(at-1).Amount // it may hold units, or notes
+		if !ofMoney && !beside && !HasWord(name, "unit", "units", "unidad", "scale") {
 			continue
 		}
 		checks = append(checks, func(cells []string) error {
 			switch unit := cells[at]; {
-			case namesScale(unit) || unit == "¢":
+			case beside && len(strings.Fields(unit)) > 2:
+			case namesScale(unit), unit == "GBp", ofMoney && slices.Contains([]string{"c", "ct", "cts", "p", "gbx"}, nameIn(unit)):
 				return fmt.Errorf("its unit is %.40q; write plain amounts like 12.50, and remove the column %.40q", unit, t.Headings[at])
 			case unit == "" || !ofMoney && !IsCurrency(unit): // a unit may be a department
 			case first == "":

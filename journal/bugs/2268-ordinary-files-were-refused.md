@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: a model that reviewed the fixes to the reading of files.
+
+# 2268: the checks for doubtful files refused ordinary ones
+
+**How it showed.** Files that version 2 read rightly failed with `bad_csv`. They had headings like `Amount (credit units)`, `Amount (after tax)` or `Amount (Jan-27)`, a title with `per cent`, or the columns `net,vat,amount`, `start,end` or `limit used`. Others had dates under `due` or `Balance date`, opening hours, an address of two lines, or the note `farms together with Ben`.
+
+**Cause.** The fixes for 2050, 2052 and 2055 went by single words, and took anything with a digit for an amount.
+
+**Fix.** A heading may have more kinds of date, currency and plain word. A net amount to the left of the amount is no rival. Dates, hours and streets are not amounts. Outside the name, a word for a total counts only in a cell of up to three words.
+
+**Cost.** A word in an amount's brackets that the reader does not know, such as `hours` or `tallies`, is still refused, since it may be another unit. So is a title with `cent` or `pence` in another sense, and a member whose row has two signs of a total. Each refusal names the line and the remedy.
+
+**Tests.** `TestWhatChangesNoAmountIsPassedOver` in `internal/app/table`, and `TestADateOrAnHourIsNotTakenForABalance` and `TestAFooterOrAStaleSubtotalOpensNoAccount` in `internal/app/steward`.
