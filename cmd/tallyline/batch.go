@@ -100,12 +100,15 @@ func (p *payer) payBatch(d *device.Device, path string, preview bool) (cli.Resul
 	}
 	var saved member.Batch
 	b.Total, b.Preview = member.TotalOf(bills), preview
-	err = p.withCredit(d, b.Total, &saved.Remaining, func(s *session) (fetched bool, err error) {
+	err = p.withCredit(d, b.Total, func(s *session) (fetched bool, err error) {
 		if preview {
 			saved.Batch, err = p.previewBatch(s, bills)
 			return false, err
 		}
-		saved, err = member.Account{Device: d}.PayBatch(s.ctx, s.Client, p.id, bills)
+		own := member.Account{Device: d}
+		if saved, err = own.PayBatch(s.ctx, s.Client, p.id, bills); err == nil && saved.Fetched {
+			own.HandOverBatch(s.ctx, s.Client, &saved)
+		}
 		return saved.Fetched, err
 	})
 	if bad, is := errors.AsType[*device.BadRow](err); is {
