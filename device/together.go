@@ -1,6 +1,8 @@
 package device
 
 import (
+	"cmp"
+
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -33,7 +35,8 @@ func (d *Device) Together(work func(*Device)) {
 		}
 		return err
 	})
-	if protocol.CodeOf(held.failure) == ordered.MaybeSaved { // another try might fail with an error that does not say so
+	if held.failure = cmp.Or(held.failure, err); held.rows != nil && protocol.CodeOf(held.failure) == ordered.MaybeSaved {
+		// Another try might fail with an error that does not say so, or take its own work for a repeat.
 		work(inner)
 	} else if err != nil {
 		work(d)

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -69,5 +70,25 @@ func TestATurnThatMayHaveBeenSavedSaysSo(t *testing.T) {
 	payer.storage = &dying{Home: payer.memory}
 	var err error
 	payer.Together(func(d *Device) { _, err = d.Pay(Bill{To: shop.Account, Amount: 1, Name: Name{Text: "rent"}}) })
+	fixture.WantCode(t, err, ordered.MaybeSaved)
+}
+
+// An unsureStore commits, but then fails, once.
+type unsureStore struct {
+	ordered.Store
+	failure error
+}
+
+func (s *unsureStore) Update(f func(ordered.Writer) error) (err error) {
+	err, s.failure = cmp.Or(s.Store.Update(f), s.failure), nil
+	return err
+}
+
+func TestATurnWhoseTableMayHaveBeenSavedCallsNoNewReceiptARepeat(t *testing.T) {
+	_, payer, shop := newPair(t)
+	receipt := payer.pay(shop, 1).Receipt
+	shop.memory.Rows = &unsureStore{shop.memory.Store(), ordered.MaybeSaved.Err()}
+	var err error
+	shop.Together(func(d *Device) { _, err = d.Receive(receipt) })
 	fixture.WantCode(t, err, ordered.MaybeSaved)
 }

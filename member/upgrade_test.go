@@ -18,6 +18,7 @@ import (
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -300,4 +301,18 @@ func TestATillWithNoRoomDoesNotCopyItsHistoryForEachPayment(t *testing.T) {
 		require.Equal(t, []any{before.Saved + 3, before.Waiting}, []any{after.Saved, after.Waiting})
 		require.NoDirExists(t, filepath.Join(f.dir, "history"), name)
 	}
+}
+
+func TestAnUpgradeThatIsCutOffAgainAndAgainStillFinishes(t *testing.T) {
+	if knownbug.Shown(t, 2035, "begins again") {
+		return
+	}
+	f := copyFrozenTill(t)
+	for range 10 {
+		a, _ := f.open(2)
+		if _, err := a.Device.Receipts(); err == nil {
+			return
+		}
+	}
+	t.Error("the upgrade begins again each time")
 }

@@ -126,10 +126,13 @@ stops paying. If this is cut off, run it again.`,
 	cli.Require(cmd, "device")
 	cmd.RunE = runE(func(_ *cobra.Command, args []string) (cli.Result, error) {
 		config, err := configOf(*dir)
+		if moved, unread := configOf(args[0]); protocol.CodeOf(err) == device.NoDevice && unread == nil { // an earlier try has got that far
+			config, err = moved, nil
+		}
 		if err != nil {
 			return nil, err
 		}
-		return moved{args[0]}, folder.Move(*dir, args[0], config, charterName)
+		return moved{args[0]}, folder.Move(*dir, args[0], config, charterName, charterName+cli.HandoversSuffix)
 	})
 	return cmd
 }

@@ -34,7 +34,9 @@ func (s *Storage) move(fresh *Storage, config device.Config, files []string) err
 		}
 	}
 	want, err := os.ReadFile(filepath.Join(from, movedName))
-	if err != nil {
+	if err != nil && fresh.has(logName) {
+		return protocol.Errorf(device.NoDevice, "there is no device in %s, but there is one in %s; if you were moving it there, the move has finished", from, to)
+	} else if err != nil {
 		return protocol.Errorf(device.NoDevice, "there is no device in %s", from)
 	}
 	if got, _ := os.ReadFile(filepath.Join(to, movedName)); bytes.Equal(got, want) {
