@@ -15,6 +15,7 @@ const (
 	theAccount    = 'B'
 	theOverdue    = 'C' // what the last events said of standing orders
 	theUnseenLoss = 'D'
+	theWitness    = 'W'
 	theIssued     = 'd' // by FirstRef
 	theEvents     = 'e' // by Place
 	theForgotten  = 'g' // by device
