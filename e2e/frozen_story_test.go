@@ -263,6 +263,7 @@ func (h *history) moveIn() {
 
 // vacantNumbers has an accepted loss skip numbers, and gives an account and a device theirs back.
 func (h *history) vacantNumbers() {
+	robbed := h.order(p.OK, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "robbed", Recovery: fixture.Public("stolen")}}})
 	last := h.open(100_00, 1)
 	standing := &p.Standing{Account: last.id + 1, Device: last.phones[0].Device + 1, Key: fixture.Public("lost phone")}
 	lost := p.Confirmation{Result: p.Result{Standing: standing}}
@@ -271,7 +272,6 @@ func (h *history) vacantNumbers() {
 		lost.Votes = append(lost.Votes, p.Vote{Node: i, Signature: lost.Outcome.Sign(h.Roster.Ledger, n.Key)})
 	}
 	last.phones[0].sync(p.OK, 50_00)
-	robbed := h.order(p.OK, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "robbed", Recovery: fixture.Public("stolen")}}})
 	asked := &p.Query{Kind: p.QueryUpdate}
 	told := p.Answer{Body: (&p.Update{Account: p.AccountView{Account: robbed.Account, Origin: robbed.Origin, Time: 1, Recovery: fixture.Public("new sheet")}}).Encode()}
 	for i, n := range h.Nodes[:h.Roster.Committee().F()+1] {

@@ -69,7 +69,8 @@ func TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn(t *testing.T) {
 		require.Equal(t, map[string]error{"successor": device.ErrDropped}[witness], err)
 		now := w.live.Account(ana)
 		require.Equal(t, []any{true, false, true, sheet}, []any{now.Devices[0].Lost, now.Devices[1].Lost, now.Paused, now.Recovery}, witness)
-		require.Equal(t, "lost", w.play(step{"stolen", "syncs"}))
+		w.play(step{"stolen", "syncs"})
+		require.Equal(t, protocol.Lost, fixture.Must(w.phones["stolen"].Device.Status()).Stopped)
 		require.False(t, slices.ContainsFunc(fixture.Must(d.Notices()), func(n device.Notice) bool { return n.Kind == device.OrderUndone }))
 		require.Nil(t, fixture.Must(d.LostWitness()))
 	}

@@ -16,7 +16,7 @@ func TestAWitnessCountsOnlyAfterALossAndWhileEnoughOfItsSignersServe(t *testing.
 	signed := func(q Query, nodes ...int) Witness {
 		answer := Answer{Body: new(Update).Encode()}
 		for _, i := range nodes {
-			answer.Votes = append(answer.Votes, Vote{Node: i, Signature: q.AnswerMessage(c.Founding.Ledger, answer.Body).Sign(c.Key(c.Founding.Charter.Nodes[i]))})
+			answer.Votes = append(answer.Votes, Vote{Node: i, Signature: q.AnswerMessage(c.Founding.Ledger, answer.Body).Sign(fixture.NodeKey(0, i))})
 		}
 		return NewWitness(&q, answer.Encode())
 	}

@@ -8,7 +8,7 @@ A bookkeeper was dismissed in blocks that were then lost. The key read the accou
 
 **Cause.** The ledger that goes on cannot know what the lost blocks withdrew.
 
-**Fix.** Under version 2 of the rules, an accepted loss ends every key that somebody else can give again: all bookkeepers', the clerk's, and all open invitations.
+**Fix.** Under version 3 of the rules, an accepted loss ends every key that somebody else can give again: all bookkeepers', the clerk's, and all open invitations.
 A device compares its last view of the account with its first after the loss. It gives the notice `undone` if a lost device is back, the recovery key differs, or a pause is gone.
 
 | Option | Why not |
@@ -19,6 +19,6 @@ A device compares its last view of the account with its first after the loss. It
 
 **Cost.** A loss soon after a large import voids all of its invitations that are still open, as removing a steward does.
 
-**Left.** A stolen device or an old recovery key works until the member acts on the notice. A device that had not synced since the lost order gives none.
+**Left.** A stolen device or an old recovery key worked until the member acted on the notice. [2071](2071-a-loss-revives-lost-devices.md) deals with that.
 
 **Test.** `TestAnAcceptedLossRevivesNoBookkeeperClerkOrInvitation` and `TestAMemberIsToldOnceOfEachSafeguardThatAnAcceptedLossHasUndone`.

@@ -7,6 +7,7 @@ import { list, notice, row, section } from "../../common/widgets.js";
 import { count, moment, money } from "../format.js";
 import { live, syncChart, verdict } from "../health.js";
 import { empty, tiles } from "../parts.js";
+import { session } from "../shell.js";
 import { t } from "../strings.js";
 import { isOpen } from "./orders.js";
 import { reserveLimit } from "./reserve.js";
