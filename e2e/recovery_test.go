@@ -322,3 +322,25 @@ func TestLong_ALostMemberGetsHerNumbersBackWithWhatWasPaidToThem(t *testing.T) {
 		}
 	}
 }
+
+func TestLong_AThiefIsShutOutAgainOnceTheNewPhoneHasSyncedAfterALoss(t *testing.T) {
+	w := foundedWorld(t)
+	w.openPair()
+	w.Kill()
+	w.clone("nodes", "snapshot")
+	w.restart()
+	w.do("account replace-recovery CHARTER --recovery ada-recovery.key --new second.key")
+	w.do("device add CHARTER --recovery second.key --device successor")
+	w.do("device lost CHARTER --recovery second.key 1")
+	w.do("sync --device successor")
+
+	w.putBack()
+	w.operateAll("restored --dir nodes/%d")
+	w.recover(0, "loss.json", "--accept-loss --without-mirrors")
+	w.do("balance CHARTER --recovery ada-recovery.key")
+	w.refused("stranded", "sync --device successor")
+	w.equal("whether the stolen sheet reads", w.try("balance CHARTER --recovery ada-recovery.key").status == 0, false)
+	w.equal("why the stolen phone gets no refill", w.try("sync --device ada").NoRefill, "lost")
+	w.do("device add CHARTER --recovery second.key --device successor")
+	w.equal("whether the new phone has credit", w.do("sync --device successor --want 1").Remaining > 0, true)
+}

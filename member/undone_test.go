@@ -65,7 +65,9 @@ func TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn(t *testing.T) {
 
 		w.goOnFromBackup()
 		require.False(t, w.live.Account(ana).Devices[0].Lost)
-		_, err := w.client().Exchange(t.Context(), d, client.PlanSync(d, client.Routine))
+		c := w.client()
+		fixture.Must(c.Recent(t.Context())) // These nodes send no handovers with a refusal.
+		_, err := c.Exchange(t.Context(), d, client.PlanSync(d, client.Routine))
 		require.Equal(t, map[string]error{"successor": device.ErrDropped}[witness], err)
 		now := w.live.Account(ana)
 		require.Equal(t, []any{true, false, true, sheet}, []any{now.Devices[0].Lost, now.Devices[1].Lost, now.Paused, now.Recovery}, witness)

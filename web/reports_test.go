@@ -22,6 +22,7 @@ func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) 
 	jose.allConfirmed()
 	d := newWorkstation(t, c).signIn(c.StewardFile())
 
+	d.See("The ledger is still on version 1 of the rules")
 	d.Press("Reports")
 	d.See("Trade by month", "5.00")
 	d.Inspect("console-trade")

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -135,17 +134,17 @@ func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cl
 		}
 		return membership.CopyHandovers(source, target, epoch) // A block cannot be replayed without its epoch's.
 	}})
-	var checkpoint uint64
-	if err == nil {
-		checkpoint, err = copyCheckpoint(source, target)
-	}
-	if err == nil && restoring {
-		err = store.CheckEnd(disk.OS, source.StoreDir())
-	}
-	if restoring && errors.Is(err, disk.ErrDamaged) {
-		return nil, fmt.Errorf("%w, so %s has only the backup's first %d blocks; its node can be started, and fetches the rest if its peers have them; if none has, try another backup", err, to, height)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
+	}
+	checkpoint, err := copyCheckpoint(source, target)
+	if err != nil {
+		return nil, err
+	}
+	if restoring {
+		if err := store.CheckEnd(disk.OS, source.StoreDir()); err != nil {
+			return nil, fmt.Errorf("%w, so %s has only the backup's first %d blocks; its node can be started, and fetches the rest if its peers have them; if none has, try another backup", err, to, height)
+		}
 	}
 	return copied{Dir: to, Height: height, Checkpoint: checkpoint, noKey: noKey}, nil
 }

@@ -256,15 +256,21 @@ func (l *Ledger) isDone(kind protocol.ActionKind, name, terms protocol.ShortHash
 	return l.markOf(cell(name)).terms == terms && (kind != protocol.SetLevy || levy == l.levy.Levy)
 }
 
-// mayBeLastMonths reports whether a charge that is named for a month could be a second try at one that was named for the month before.
-func (l *Ledger) mayBeLastMonths(a *protocol.Action) bool {
+// lastMonthsName returns the name that a charge which is named for a month would have had in the month before.
+func lastMonthsName(a *protocol.Action) (name protocol.ShortHash, ok bool) {
 	month, err := time.Parse(protocol.MonthName, a.Ref)
 	if a.Kind != protocol.SetLevy && a.Kind != protocol.ChargeDues || err != nil {
-		return false
+		return name, false
 	}
 	earlier := *a
 	earlier.Ref = month.AddDate(0, -1, 0).Format(protocol.MonthName)
-	name, _, once := earlier.Identity()
+	name, _, ok = earlier.Identity()
+	return name, ok
+}
+
+// mayBeLastMonths reports whether such a charge could be a second try at one under that name.
+func (l *Ledger) mayBeLastMonths(a *protocol.Action) bool {
+	name, once := lastMonthsName(a)
 	m := l.markOf(cell(name))
 	return once && m.terms != protocol.ShortHash{} && l.now < m.at.Time.Add(secondTryLife)
 }
@@ -319,6 +325,9 @@ func (l *Ledger) carryOut(o *protocol.Order, by Signer) (result protocol.Result)
 	case once && !used:
 		m := l.mark(cell(name))
 		m.terms, m.account, m.device = terms, result.Account, result.Device
+		if firstTry, ok := lastMonthsName(a); ok && l.Rules() >= 3 && !l.isUsed(firstTry) {
+			l.mark(cell(firstTry)) // which may still be on its way
+		}
 	}
 	for _, c := range settingsOf(a, by) {
 		l.mark(c)

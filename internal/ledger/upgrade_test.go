@@ -76,3 +76,17 @@ func TestFromVersion3AMonthWithNoSpendKeepsItsDues(t *testing.T) {
 		equal(t, fixture.Must(w.Report(&p.Query{Height: w.Height(), Report: p.TradeReport})).Months[0].Dues, want)
 	}
 }
+
+func TestFromVersion3ASecondTryAtAChargeVoidsLastMonthsFirst(t *testing.T) {
+	for rules, want := range map[int]p.Code{2: p.OK, 3: p.Superseded} {
+		underVersion(t, rules)
+		w := newWorld(t)
+		w.open(100, 0)
+		january := p.Action{Kind: p.ChargeDues, Amount: 7, Ref: "2027-01"}
+		heldBack := coop.OrderAfter(w.Point(), january, w.now+1000)
+		equal(t, w.order(p.Action{Kind: p.ChargeDues, Amount: 7, Ref: "2027-02"}).Code, p.OK)
+		w.restart()
+		equal(t, w.apply(heldBack).Code, want)
+		equal(t, w.order(january).Code.Err(), nil) // The stewards can still mean to charge both.
+	}
+}

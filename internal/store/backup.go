@@ -40,23 +40,13 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatch
 		return 0, err
 	}
 	defer lock.Close()
-	folder := fsys.PathJoin(to, archiveFolder)
-	if err := disk.MakeFolder(fsys, folder); err != nil {
-		return 0, err
-	}
-	// Opening it for writing cuts off a damaged end, so that waits until the source is known to have those blocks.
-	if untouched, err := archive.OpenReader(fsys, folder); err != nil {
-		return 0, err
-	} else if err := untouched.CheckSource(source); err != nil {
-		return untouched.Height(), err
-	}
-	target, err := archive.OpenCopy(fsys, folder, archive.DefaultVolumeSize, slog.Default())
+	target, err := archive.Open(fsys, fsys.PathJoin(to, archiveFolder), archive.DefaultVolumeSize, slog.Default())
 	if err != nil {
 		return 0, err
 	}
 	// These may be of other blocks than the copy gets.
 	err = errors.Join(dropStatesAbove(checkpointsIn(fsys, to), target.Height()), history.Discard(fsys, fsys.PathJoin(to, indexFolder)))
-	if err == nil && watcher.Ready != nil {
+	if err = cmp.Or(err, target.CheckSource(source)); err == nil && watcher.Ready != nil {
 		err = withLastEpoch(source, watcher.Ready)
 	}
 	if err == nil {
@@ -127,7 +117,7 @@ func copyFile(from, to disk.Series, height uint64) error {
 	})
 }
 
-// CheckEnd says if a store that nobody is writing has lost its end. Copy takes a bad last block that has no certificate for a torn write.
+// CheckEnd says if a store that nobody is writing has lost its end, or has a damaged block in its newest file. Copy stops there, as at a torn write.
 func CheckEnd(fsys disk.FS, folder string) error {
 	return archive.InspectEnd(fsys, fsys.PathJoin(folder, archiveFolder))
 }

@@ -29,7 +29,7 @@ func OpenMirror(folder string, o Options) (*Mirror, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.archive, err = archive.OpenCopy(fsys, fsys.PathJoin(folder, archiveFolder), cmp.Or(o.VolumeSize, archive.DefaultVolumeSize), s.log)
+	s.archive, err = archive.Open(fsys, fsys.PathJoin(folder, archiveFolder), cmp.Or(o.VolumeSize, archive.DefaultVolumeSize), s.log)
 	if err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}

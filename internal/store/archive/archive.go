@@ -62,18 +62,10 @@ type Archive struct {
 
 // Open opens or creates the archive in a folder, and cuts off a torn tail.
 func Open(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Archive, error) {
-	return (&Archive{volumeSize: volumeSize, log: log}).open(fsys, folder)
-}
-
-// OpenCopy is Open for a backup or a mirror, which gives up no sound block.
-func OpenCopy(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Archive, error) {
-	return (&Archive{Reader: Reader{mayBeCopy: true}, volumeSize: volumeSize, log: log}).open(fsys, folder)
-}
-
-func (a *Archive) open(fsys disk.FS, folder string) (*Archive, error) {
 	if err := disk.Prepare(fsys, folder); err != nil {
 		return nil, err
 	}
+	a := &Archive{volumeSize: volumeSize, log: log}
 	intact, torn, err := a.loadTidily(fsys, folder)
 	if err != nil {
 		return nil, err
@@ -82,7 +74,7 @@ func (a *Archive) open(fsys disk.FS, folder string) (*Archive, error) {
 	if len(torn) > 0 {
 		// A flipped bit can look like a torn write, so the end is set aside and not deleted.
 		aside := a.volumes.Path(first) + ".cut"
-		a.log.Warn("cutting off the end of the archive", "height", a.height, "bytes", len(torn), "kept_in", aside)
+		log.Warn("cutting off the end of the archive", "height", a.height, "bytes", len(torn), "kept_in", aside)
 		if err := disk.Replace(fsys, aside, writeAll(torn)); err != nil {
 			return nil, err
 		}

@@ -10,16 +10,13 @@ import (
 )
 
 // CheckSource returns an error unless another archive has all of this one's blocks.
-func (r *Reader) CheckSource(source *Reader) error {
-	shared, had := r.Height(), r.Height()
-	if !r.flagged {
-		had = max(had, r.promised)
-	}
-	if source.Height() < had {
-		return fmt.Errorf("the copy has %d blocks and the node only %d, so the copy is left as it is; if the node has lost blocks for good, choose a new folder", had, source.Height())
+func (a *Archive) CheckSource(source *Reader) error {
+	shared := a.Height()
+	if source.Height() < shared {
+		return fmt.Errorf("the copy has %d blocks and the node only %d, so the copy is left as it is; if the node has lost blocks for good, choose a new folder", shared, source.Height())
 	}
 	if shared > 0 {
-		ours, err := r.Block(shared)
+		ours, err := a.Block(shared)
 		theirs, otherErr := source.Block(shared)
 		if err := errors.Join(err, otherErr); err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
@@ -78,38 +77,5 @@ func TestCopyingAgainMendsTheCopyOrFails(t *testing.T) {
 				require.Equal(t, blockAt(height), fixture.Must(mended.CertificateUpTo(height)))
 			}
 		})
-	}
-}
-
-func TestDamageAnywhereInACopysLastVolumeIsNoticedAndCostsNoSoundBlock(t *testing.T) {
-	const blocks = 4
-	original, log := t.TempDir(), slog.New(slog.DiscardHandler)
-	source := fixture.Must(Open(disk.OS, original, DefaultVolumeSize, log))
-	for height := range uint64(blocks) {
-		require.NoError(t, source.Append(Record{Height: height + 1, Data: []byte("data")}))
-	}
-	require.NoError(t, source.AddCertificates(blockAt(fixture.Must(source.Sync()))))
-	require.NoError(t, source.Close())
-	for at := range blocks * (frameSize + len("data")) {
-		mem, damaged := vfs.NewMem(), uint64(at/(frameSize+len("data"))+1)
-		require.NoError(t, mem.MkdirAll("copy", 0o700))
-		for _, path := range fixture.Must(filepath.Glob(filepath.Join(original, "*"))) {
-			data := fixture.Must(os.ReadFile(path))
-			if filepath.Ext(path) == ".blocks" {
-				data[disk.HeaderSize+at] ^= 1
-			}
-			require.NoError(t, disk.Replace(mem, "copy/"+filepath.Base(path), writeAll(data)))
-		}
-		copied := fixture.Must(OpenReader(mem, "copy"))
-		second := fixture.Must(OpenCopy(mem, "second", DefaultVolumeSize, log))
-		require.ErrorIs(t, errors.Join(second.CopyFrom(t.Context(), copied, nil), second.Close()), disk.ErrDamaged, at)
-		require.ErrorContains(t, copied.CheckSource(&second.Reader), "the copy has 4 blocks")
-
-		if damaged < blocks {
-			mirror := fixture.Must(OpenCopy(mem, "copy", DefaultVolumeSize, log))
-			require.EqualValues(t, blocks, fixture.Must(mirror.LastCertificate()).Height)
-			require.Equal(t, "data", string(fixture.Must(mirror.Block(damaged+1)).Data))
-			require.NoError(t, errors.Join(mirror.Mend(t.Context(), damaged, source.fetch), mirror.Close(), Inspect(mem, "copy")))
-		}
 	}
 }

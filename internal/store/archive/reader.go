@@ -29,8 +29,6 @@ type Reader struct {
 	// What the flag of an intact archive said when it was opened.
 	flagged  bool
 	promised uint64
-	// mayBeCopy says to take an archive with no flag for a backup or a mirror. See end.go.
-	mayBeCopy bool
 
 	mu        sync.Mutex
 	height    uint64
@@ -59,12 +57,12 @@ func (e *DamageError) Unwrap() error { return disk.ErrDamaged }
 
 // OpenReader reads the archive in a folder as it is now, even if a node is appending to it.
 func OpenReader(fsys disk.FS, folder string) (*Reader, error) {
-	r := &Reader{mayBeCopy: true}
+	r := new(Reader)
 	_, _, err := r.load(fsys, folder)
 	return r, err
 }
 
-// load lists the volumes, and splits the last into the records that it keeps and whatever follows them.
+// load lists the volumes, and splits the last into its intact records and whatever follows them.
 func (r *Reader) load(fsys disk.FS, folder string) (intact, torn []byte, err error) {
 	r.volumes = disk.Series{FS: fsys, Folder: folder, Suffix: ".blocks"}
 	r.certificates = disk.Series{FS: fsys, Folder: folder, Suffix: ".certificates"}
@@ -82,17 +80,18 @@ func (r *Reader) load(fsys disk.FS, folder string) (intact, torn []byte, err err
 		r.firsts = slices.Insert(r.firsts, 0, 1)
 	}
 	first := r.firsts[len(r.firsts)-1]
-	isCopy := r.mayBeCopy && !r.flagged
-	if isCopy { // before the volume, since a running mirror writes them last
-		r.promised = r.highestCertified()
-	}
 	records, err := r.readVolume(first)
 	if err != nil {
 		return nil, nil, err
 	}
-	var size int
-	r.height, size = findEnd(records, first, isCopy)
-	return records[:size], records[size:], nil
+	rest, size := bytes.NewReader(records), int64(0)
+	for r.height = first - 1; ; r.height++ {
+		block, err := readBlock(rest, int64(rest.Len()), r.height+1)
+		if err != nil {
+			return records[:size], records[size:], nil
+		}
+		size += block.size()
+	}
 }
 
 // readVolume returns what follows a volume's header, as far as it can be read. A missing file or a
@@ -180,10 +179,7 @@ func (r *Reader) scan(from uint64, visit func(Record) bool) error {
 	for ; at.height <= last; at.height++ {
 		block, err := readBlock(rest, info.Size()-at.offset, at.height)
 		if err != nil {
-			if err = r.explain(err, first, at.height); r.mayBeCopy && at.height < from && errors.Is(err, disk.ErrDamaged) {
-				return r.scanPastDamage(from, visit)
-			}
-			return err
+			return r.explain(err, first, at.height)
 		}
 		r.remember(first, at)
 		if at.offset += block.size(); block.Height >= from && !visit(block) {
