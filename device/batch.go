@@ -43,7 +43,7 @@ func (d *Device) PayBatch(name string, bills []Bill) (Batch, error) {
 		} else if b.Repeated.IsZero() {
 			a.Time = d.Clock.entryTime()
 			d.writeAll(b, a.Time)
-			d.keepAnswer(Name{Text: name}, a)
+			d.keepAnswer(Name{Text: name, Uncased: true}, a)
 		}
 		for i, p := range b.Payments {
 			p.Time = a.Time
@@ -67,7 +67,7 @@ func (d *Device) checkBatch(name string, bills []Bill) (Batch, *answer, error) {
 	b, digest, err := d.draftBatch(bills)
 	var a *answer
 	if b.Remaining = d.remaining(); err == nil && name != "" {
-		a, err = d.named(Name{Text: name})
+		a, err = d.named(Name{Text: name, Uncased: true})
 	}
 	switch {
 	case err != nil:

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -72,7 +73,7 @@ func syncCommand() *cobra.Command {
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)
 		}
 		result := syncResult{
-			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: r.Bills, Standing: standing,
+			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: untoldBills(cmd, s.device, r.Bills), Standing: standing, Behind: err != nil,
 			Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil && !r.Account.SalesOnly {
@@ -84,6 +85,25 @@ func syncCommand() *cobra.Command {
 		result.notices = noticesOf(s.device)
 		return result, nil
 	})
+}
+
+// untoldBills lists the paid bills that no sync has printed yet. They count as told only once the command has printed its answer.
+func untoldBills(cmd *cobra.Command, d *device.Device, justHeard []sales.PaidBill) []sales.PaidBill {
+	own := member.Account{Device: d}
+	unlock, err := takeTurn(filepath.Join(folderOf(cmd), "running-sync"))
+	if err != nil {
+		return nil // the next sync lists them
+	}
+	list, err := own.Untold(justHeard)
+	if err != nil || len(list) == 0 {
+		unlock()
+		return nil
+	}
+	cmd.PostRun = func(*cobra.Command, []string) {
+		defer unlock()
+		_ = own.ToldOf(list) // or else they come again, marked as repeated
+	}
+	return list
 }
 
 // waitOutRush keeps a sync's appointments for as long as there is a rush.
@@ -124,6 +144,7 @@ type syncResult struct {
 	Refused  []device.Received   `json:"receipts_refused,omitempty"`
 	Bills    []sales.PaidBill    `json:"bills_paid,omitempty"`
 	Standing []member.Instalment `json:"standing_paid,omitempty"`
+	Behind   bool                `json:"behind,omitzero"` // it could not fetch or store all its news
 	HandedIn int                 `json:"handed_in,omitzero"`
 	ComeBack int                 `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
 	Balance  *protocol.Amount    `json:"balance,omitzero"`     // the account's, if signal lasted
