@@ -252,8 +252,8 @@ func (h *history) advances(shop p.AccountID) {
 // moveIn undoes half a move, and then brings two balances in two parts, the credit first.
 func (h *history) moveIn() {
 	members := []p.Opening{{Name: "Uper Farm", MemberNo: "1", Balance: 5_00}, {Name: "Lower Farm", MemberNo: "2", Limit: 9_00, Balance: -5_00}}
-	h.order(p.OK, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members, ""), First: 1, Openings: members[1:]})
-	h.order(p.OK, p.Action{Kind: p.UndoMove})
+	lower := h.order(p.OK, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members, ""), First: 1, Openings: members[1:]}).Account
+	h.order(p.OK, p.Action{Kind: p.UndoMove, Debts: []p.Debt{{Account: lower, Amount: 5_00}}})
 	books := p.BooksOf(members, "second try")
 	upper := h.order(p.OK, p.Action{Kind: p.MoveInMore, Books: books, Openings: members[:1]}).Account
 	h.order(p.Unbalanced, p.Action{Kind: p.MoveInMore, Books: books, First: 1, Openings: members[:1]})
