@@ -12,7 +12,8 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/timing"
 )
 
-// patience is how long one step of a test may take. It only ends a test that has hung: nothing here is judged by its speed.
+// patience is how long a test may take. The race detector makes that depend on the processor and its neighbours,
+// so under it each step has that long.
 const patience = 2 * time.Minute
 
 // A watchdog ends a committee's context when the test stops taking steps. Work in the background does not count as one.
@@ -32,7 +33,7 @@ func (c *committee) watch() (stop func()) {
 	c.ctx = ctx
 	c.watchdog.latest.Store(c.newStep("starting the nodes"))
 	c.watchdog.timer = time.AfterFunc(patience, func() {
-		cancel(fmt.Errorf("the test took no step for %v after %s", patience, c.watchdog.latest.Load().what))
+		cancel(fmt.Errorf("the test's %v ran out after %s", patience, c.watchdog.latest.Load().what))
 	})
 	return func() {
 		c.watchdog.timer.Stop()
@@ -44,10 +45,12 @@ func (c *committee) watch() (stop func()) {
 	}
 }
 
-// step gives what the test does next the whole of its patience. A loop that might never end must not call it.
+// step notes what the test has done, and under the race detector renews its patience. A loop that might never end must not call it.
 func (c *committee) step(what string) {
 	c.watchdog.latest.Swap(c.newStep(what)).end()
-	c.watchdog.timer.Reset(patience)
+	if underRaceDetector() {
+		c.watchdog.timer.Reset(patience)
+	}
 }
 
 func (c *committee) newStep(what string) *testStep {

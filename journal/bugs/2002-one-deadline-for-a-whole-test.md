@@ -24,3 +24,6 @@ A planted hang, with one node of four paused and another killed, still fails aft
 **Cost.** A test may take longer in all. These tests no longer notice a node that has merely become a few times slower, which is left to the benchmarks.
 
 **Tests.** That test, and `TestACheckThatIsCutShortSaysWhatTheNodeLastAnswered`.
+
+**The second reader,** a model that wrote none of this, found it weaker: repeated stalls of 60 to 110 s, and blocks that take 2 s each, would pass. So without the race detector a test again has 120 s in all, and CI runs the two snapshot tests that way as well.
+The package's other long tests run in CI only under the detector, where each step has 120 s. `make test-long` holds them to the old limit.
