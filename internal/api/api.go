@@ -50,6 +50,13 @@ func Caller(ctx context.Context) []any {
 	return nil
 }
 
+// Synced has a place kept for the caller's address, from which a device has had a sync confirmed.
+func Synced(ctx context.Context, device protocol.DeviceID) {
+	if p, ok := ctx.Value(placeKey{}).(*door.Conn); ok {
+		p.Synced(uint32(device))
+	}
+}
+
 // Hold charges the caller's connection for memory, until release is called. If there is no room, ctx may end.
 func Hold(ctx context.Context, bytes int) (release func()) {
 	p, ok := ctx.Value(placeKey{}).(*door.Conn)

@@ -97,4 +97,15 @@ The last of each run finished only as the attack ended, after 6 and 21 s. None w
 The attacker has to replace its connections: when it kept each for a minute, memory ran short, the door closed some, and the honest caller got in.
 
 **Second reader.** The test fails as stated, and by reading the argument holds for a caller whom the node has never seen. We did not repeat the trials.
-One rule was not tried: places kept for addresses at which a member has lately proved a key, as the peers' port has. It would do nothing for a phone at a new address, or at one that the attacker shares.
+
+**What is fixed.** [A later reading](../limits-read-again.md) found that the argument leaves out callers whom the node has seen. The door now keeps 256 more places for addresses from which a device has had a sync confirmed through this node.
+Each device vouches for its latest address only, and an address gets at most two. A caller takes one only if it would otherwise be turned away, and closes only a stalled holder of another. So no upload loses its place, and no number of strangers' calls can take one.
+
+We did not carve them out of the 6,144, which would turn more of an honest crowd away. Nor does every earned answer vouch for an address, since anybody who has a receipt can earn one.
+
+**What is open.** The attack still works against a phone at a new address, or at one that the attacker shares, and against every device until it has synced through the node since that started.
+The kernel's queue and the budget of memory are still shared with strangers, so a large sync can still be closed. Members with 128 devices between them could hold all the kept places.
+
+**Tests of the fix.** `TestAnAttackerWithBandwidthAndThousandsOfNetworksKeepsOutNoAddressThatHasSynced`, `TestKeptPlacesAreBoundedCloseNoUploadAndNeverPassToStrangers`, `TestADeviceVouchesOnlyForItsLatestAddress` and `TestKeptPlacesLeaveTheStoreItsDescriptors` drive the door alone, on virtual time. The trials against a real node were not repeated.
+
+**Cost.** A node holds up to 4% more connections, and remembers up to 131,072 addresses, which we reckon at about 20 MB. It needs a limit of 8,192 open files for all the kept places, and has none at 7,936 or fewer. No format changed.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
@@ -44,6 +45,9 @@ func (p *Pipeline) Submit(ctx context.Context, raw []byte) (confirmation []byte,
 	}
 	if _, err := s.accuse(ctx, request.Command); err != nil {
 		return nil, err
+	}
+	if request.Command.Sync != nil { // Anybody who has a receipt can hand it in, so that vouches for no address.
+		api.Synced(ctx, request.Command.Device)
 	}
 	return request.Confirmation, nil
 }

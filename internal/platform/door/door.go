@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,8 +79,9 @@ type Door struct {
 
 	mu       sync.Mutex
 	conns    []*Conn
-	seats    list.List // of *Conn: see seat.go
-	risen    int       // how many of conns have had a seat
+	seats    list.List  // of *Conn: see seat.go
+	risen    int        // how many of conns have had a seat
+	kept     keptPlaces // among conns, and beyond the limit: see kept.go
 	ports    []net.Listener
 	networks map[netip.Prefix]*network
 	held     int    // of memory
@@ -101,8 +103,10 @@ func ForDevices() *Door { return forDevices(maxFiles()) }
 // forDevices has fewer places if the process has few descriptors, since a node that cannot open a file stops.
 func forDevices(files int) *Door {
 	d := newDoor(maxConnections, sourceShare, ownBodyBytes, connectionGrace)
+	d.kept.limit = maxKept
 	if d.memory, d.files = maxMemory, files-spareFiles; files > 0 {
 		d.limit = min(maxConnections, max(d.files, files/2))
+		d.kept.limit = min(maxKept, d.files-d.limit)
 	}
 	return d
 }
@@ -117,6 +121,7 @@ func ForHandshakes(places int) *Door {
 func newDoor(limit, share, bodyBytes int, grace time.Duration) *Door {
 	return &Door{
 		limit: limit, share: share, memory: limit * bodyBytes, bodyBytes: bodyBytes, grace: grace, networks: map[netip.Prefix]*network{},
+		kept:  keptPlaces{syncedAt: map[uint32]netip.Prefix{}, devices: map[netip.Prefix]int{}},
 		turns: throttle.NewQueue(1), pace: throttle.NewLimiter[*Door](time.Second),
 	}
 }
@@ -222,10 +227,17 @@ func (d *Door) occupy(c *Conn, now time.Time) (closing *Conn) {
 		c.networks[i].open++
 	}
 	d.conns = append(d.conns, c)
-	if full := len(d.conns) > d.limit; full || d.seats.Len() > 0 && len(d.conns)+d.seats.Len() > d.files {
-		if closing = d.makesWayFor(c, now); !full && (closing == c || closing.inUse(now)) {
+	if len(d.conns)-len(d.kept.conns) > d.limit {
+		if closing = d.makesWayFor(c, now); closing == c {
+			closing = d.kept.offer(c, now)
+		}
+	}
+	if closing == nil && d.seats.Len() > 0 && len(d.conns)+d.seats.Len() > d.files {
+		if closing = d.makesWayFor(c, now); closing == c || closing.inUse(now) {
 			closing = d.unseat(now)
 		}
+	}
+	if closing != nil {
 		d.remove(closing)
 	}
 	return closing
@@ -236,7 +248,7 @@ func (d *Door) makesWayFor(newcomer *Conn, now time.Time) *Conn {
 	start := rand.IntN(len(d.conns))
 	for i := range min(sampleSize, len(d.conns)) {
 		c := d.conns[(start+i)%len(d.conns)]
-		if c != newcomer && c.yieldsTo(newcomer, now) && c.goesBefore(worst, now) {
+		if c != newcomer && !c.kept && c.yieldsTo(newcomer, now) && c.goesBefore(worst, now) {
 			worst = c
 		}
 	}
@@ -262,6 +274,9 @@ func (d *Door) vacate(c *Conn) {
 	if d.held -= c.memory(); c.risen {
 		d.risen--
 	}
+	if c.kept {
+		c.kept, d.kept.conns = false, slices.DeleteFunc(d.kept.conns, func(other *Conn) bool { return other == c })
+	}
 	last := len(d.conns) - 1
 	d.conns[c.index] = d.conns[last]
 	d.conns[c.index].index = c.index
@@ -280,6 +295,7 @@ type Conn struct {
 	index     int           // in door.conns
 	seat      *list.Element // in door.seats, while it has no place
 	risen     bool          // it came to its place from a seat
+	kept      bool          // its place is among door.kept
 	networks  [len(networkSizes)]*network
 	number    uint64 // in the order of arrival
 	held      int    // bytes of bodies
