@@ -17,4 +17,22 @@ The wallet shows a receipt once IndexedDB has completed a `strict` transaction. 
 
 So we know no way for a page to close the gap. The wallet's promise stands, and this is a breach of it. A killed app is not affected. If the newest payment is lost, the next one takes its number, and the committee treats the device as one that has forked its log.
 
-**Test.** None, since it needs an Apple device whose power can be cut.
+**The bar can be fixed, though the lost write cannot.** This design is not built. It needs new rules.
+
+A device that forgot a payment looks just like a cheat who put back a copy, so the ledger must treat both alike. It can make both harmless:
+
+1. An entry that the device signed, under a number that another entry has, is a *rival*. The ledger pays it from the account's free credit, as a stewards' order to charge the payer does, and counts it against the device's cap.
+2. It keeps the rival's hash, as it does for such an order, so that it is paid once. A rival below the tip comes as an accusation, since only the archive can show that it differs.
+3. The device is barred only if the account or the cap cannot cover a rival. Tills with no signal lose no protection, since the first payment that goes unpaid still bars it.
+4. If the forgotten payment is confirmed first, the device's later entries are the rivals. It must hand those in, and then go on from the ledger's tip, where today it stops as a copy.
+5. A payee must be able to prove that its rival was paid, and show it so.
+
+An honest member who spends the forgotten amount again, and has no other credit, would still be barred. The rival could instead wait as a debt that stops refills.
+
+| On the device alone | Why not |
+|---|---|
+| Skip a number after an unclean stop | Each entry is chained to the hash of the forgotten one. |
+| Pay nothing after an unclean stop until a sync | A killed app looks the same, and the till may hand in its receipt after that sync. |
+| Take a new key after an unclean stop | It needs signal, and strands the old grant. |
+
+**Test.** `TestADeviceIsNotBarredForAPaymentThatAPowerCutMadeItForget` in `device`, which is expected to fail. Its storage forgets its last write. No Apple device has been tried.
