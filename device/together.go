@@ -1,8 +1,9 @@
 package device
 
 import (
+	"cmp"
+
 	"ferrowmere.coop/tallyline/device/ordered"
-	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -16,7 +17,7 @@ func (d *Device) Together(work func(*Device)) {
 		work(d)
 		return
 	}
-	held := &heldHome{home: d.storage}
+	held := new(heldHome)
 	inner := &Device{config: d.config, storage: held, nested: true}
 	err := d.do(func() error {
 		if err := d.upgrade(); err != nil {
@@ -26,17 +27,16 @@ func (d *Device) Together(work func(*Device)) {
 		err := d.storage.Store().Update(func(w ordered.Writer) error {
 			held.rows = w
 			d.lend(inner, work)
-			if held.failure = d.save(); held.failure != nil { // first, as in edit
-				return held.failure
-			}
-			return copyBills(d.storage, held.copies)
+			held.failure = d.save() // first, as in edit
+			return held.failure
 		})
 		if err != nil { // the table has taken in nothing
 			d.reached, d.recorded = reached, 0
 		}
 		return err
 	})
-	if protocol.CodeOf(held.failure) == ordered.MaybeSaved { // another try might fail with an error that does not say so
+	if held.failure = cmp.Or(held.failure, err); held.rows != nil && protocol.CodeOf(held.failure) == ordered.MaybeSaved {
+		// Another try might fail with an error that does not say so, or take its own work for a repeat.
 		work(inner)
 	} else if err != nil {
 		work(d)
@@ -53,9 +53,7 @@ func (d *Device) lend(inner *Device, work func(*Device)) {
 // A heldHome is one that is locked already, and has a transaction open. It is given no record.
 type heldHome struct {
 	Storage
-	home    Home
 	rows    ordered.Writer
-	copies  sales.Copies
 	failure error
 }
 
@@ -64,5 +62,3 @@ func (h *heldHome) Unlock()                                   {}
 func (h *heldHome) Store() ordered.Store                      { return h }
 func (h *heldHome) View(f func(ordered.Reader) error) error   { return f(h.rows) }
 func (h *heldHome) Update(f func(ordered.Writer) error) error { return f(h.rows) }
-func (h *heldHome) CopyBills(c sales.Copies) error            { h.copies.Add(c); return nil }
-func (h *heldHome) BillCopies() [][]byte                      { return billCopies(h.home) }

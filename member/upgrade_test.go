@@ -18,6 +18,7 @@ import (
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -82,10 +83,22 @@ func (h *tiring) DropOldLists() {
 	_ = h.write(func() error { h.Upgradable.DropOldLists(); return nil })
 }
 
-func (h *tiring) Store() ordered.Store                    { return h }
-func (h *tiring) View(f func(ordered.Reader) error) error { return h.Home.Store().View(f) }
-func (h *tiring) Update(f func(ordered.Writer) error) error {
-	return h.write(func() error { return h.Home.Store().Update(f) })
+func (h *tiring) Store() ordered.Store { return tiringStore{h.Home.Store().(ordered.Successor), h} }
+
+type tiringStore struct {
+	ordered.Successor
+	of *tiring
+}
+
+func (s tiringStore) SetOldTableAside() error { return s.of.write(s.Successor.SetOldTableAside) }
+func (s tiringStore) DropOldTable() error     { return s.of.write(s.Successor.DropOldTable) }
+
+func (s tiringStore) Erase(keep bool) error {
+	return s.of.write(func() error { return s.Successor.Erase(keep) })
+}
+
+func (s tiringStore) Update(f func(ordered.Writer) error) error {
+	return s.of.write(func() error { return s.Successor.Update(f) })
 }
 
 func (f *frozenTill) open(writes int) (member.Account, *tiring) {
@@ -217,7 +230,7 @@ type cramped struct {
 	copies int // of its history, that were begun
 }
 
-type crampedStore struct{ ordered.Replaceable }
+type crampedStore struct{ ordered.Successor }
 
 func (f *frozenTill) openCramped() (member.Account, *cramped) {
 	storage := folder.Open(f.dir)
@@ -236,11 +249,11 @@ func (h *cramped) Store() ordered.Store {
 	if h.roomy {
 		return h.Home.Store()
 	}
-	return crampedStore{h.Home.Store().(ordered.Replaceable)}
+	return crampedStore{h.Home.Store().(ordered.Successor)}
 }
 
 func (s crampedStore) Update(f func(ordered.Writer) error) error {
-	return errors.Join(s.Replaceable.Update(f), s.View(func(r ordered.Reader) error {
+	return errors.Join(s.Successor.Update(f), s.View(func(r ordered.Reader) error {
 		for range r.Ascend(nil, nil) {
 			return errFull
 		}
@@ -288,4 +301,18 @@ func TestATillWithNoRoomDoesNotCopyItsHistoryForEachPayment(t *testing.T) {
 		require.Equal(t, []any{before.Saved + 3, before.Waiting}, []any{after.Saved, after.Waiting})
 		require.NoDirExists(t, filepath.Join(f.dir, "history"), name)
 	}
+}
+
+func TestAnUpgradeThatIsCutOffAgainAndAgainStillFinishes(t *testing.T) {
+	if knownbug.Shown(t, 2035, "begins again") {
+		return
+	}
+	f := copyFrozenTill(t)
+	for range 10 {
+		a, _ := f.open(2)
+		if _, err := a.Device.Receipts(); err == nil {
+			return
+		}
+	}
+	t.Error("the upgrade begins again each time")
 }

@@ -66,7 +66,7 @@ type Transfer struct {
 	RefundOf string              `json:"refund_of,omitzero"`
 
 	line  Line            // where it was confirmed, if it was
-	early protocol.Amount // what was refunded of it while its bill was unpaid, and so had to be paid again
+	early protocol.Amount // what was refunded of it as a part or as an excess, and so no longer counts towards its bill
 }
 
 func (b *Issued) walk(c *codec.Codec) {
@@ -127,17 +127,14 @@ func (t *Table) lastSaid(ref string) *Issued {
 	return nil
 }
 
-// Issue makes a bill of one of the device's requests, under a name unless that is empty. It does nothing if there is such a bill.
+// Issue makes a bill of one of the device's requests, under a name unless that is empty. It does nothing if a bill has that name or that request.
 func (t *Table) Issue(id, ref string, asked protocol.Amount) *Issued {
-	if t.Issued(cmp.Or(id, ref)) == nil {
+	if t.Issued(cmp.Or(id, ref)) == nil && t.lastSaid(ref) == nil {
 		t.Ask(t.Account, ref, asked, "")
 		b := &Issued{ID: cmp.Or(id, ref), State: IsOpen, Asked: asked, Due: asked, Note: t.bill(t.Account, ref).note, Made: max(0, t.Now), Ref: ref}
 		t.fileIssued(b)
-		t.news.bills, t.news.decided = append(t.news.bills, ref), true // it may be paid already
-		// A shop is spared this write to the record, which has noted that it keeps events, and so misses a lost table all the same.
-		if t.EventsSince == 0 {
-			t.Version++
-		}
+		t.news.bills = append(t.news.bills, ref) // it may be paid already
+		t.Version++
 	}
 	return t.Issued(cmp.Or(id, ref))
 }
@@ -170,7 +167,7 @@ func (t *Table) Cancel(id string) *Issued {
 		b = t.lastSaid(b.Ref)
 		t.Version, b.cancelled = t.Version+1, true
 		t.fileIssued(b)
-		t.news.bills, t.news.decided = append(t.news.bills, b.Ref), true
+		t.news.bills = append(t.news.bills, b.Ref)
 		t.store.Put(forgetBillKey(t.bill(t.Account, b.Ref), t.Account, b.Ref), nil) // it may have been passed over
 	}
 	return t.Issued(id)
