@@ -47,4 +47,4 @@ By reading, the small calls in `internal/node/catchup` have at most 40 s, which 
 **Cost.** No format changed. A dial to a silent address keeps its socket for 20 s and not 10. A stranger can hold a place for a handshake for 25 s and not 15, until the door is full.
 
 **Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay` was expected to fail, and passes. So do `TestADialWaitsLongerOnlyWhileItsAddressIsKnownToBeSlow`, `TestAStartingNodeGetsAReportOverASlowPath` and `TestLong_ABareQuorumConfirmsThoughEveryMessageTakesEightSeconds`.
-`TestANewNodeThatAloneIsTwoSecondsAwayIsCleared` is still expected to fail, and so is `TestALinkOpensOverAPathOfElevenSecondsEachWay`.
+Without the longer fetch, the last of those ends in a halt. `TestANewNodeThatAloneIsTwoSecondsAwayIsCleared` is still expected to fail, and so is `TestALinkOpensOverAPathOfElevenSecondsEachWay`.
