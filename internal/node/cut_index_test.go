@@ -34,7 +34,7 @@ func (c *committee) statementFrom(i int, account protocol.AccountID) (lines []st
 	return lines
 }
 
-// Three nodes are restored from backups, and a flipped bit cuts node 0's archive back. So the stewards accept a loss.
+// Three nodes are restored from backups, and node 0's archive loses its end. So the stewards accept a loss.
 // Node 0's index still has the lost blocks. Its statements must follow the history that went on.
 func TestLong_AStatementHasNoLinesOfBlocksThatARecoveryGaveUp(t *testing.T) {
 	c := startCommittee(t, 4, nil)
@@ -52,7 +52,7 @@ func TestLong_AStatementHasNoLinesOfBlocksThatARecoveryGaveUp(t *testing.T) {
 	for _, restore := range restores {
 		restore()
 	}
-	spoil(t, c.Nodes[0], "archive/*.blocks", func(b []byte) []byte { b[good+1] ^= 1; return b })
+	spoil(t, c.Nodes[0], "archive/*.blocks", func(b []byte) []byte { return b[:good+1] })
 
 	c.freeze(0, 1, 2, 3)
 	c.start(0, 1, 2, 3)

@@ -61,8 +61,7 @@ func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Ro
 		return Findings{}, err
 	}
 	defer lock.Close()
-	blocks := fsys.PathJoin(folder, archiveFolder)
-	reader, err := archive.OpenReader(fsys, blocks)
+	reader, err := archive.OpenReader(fsys, fsys.PathJoin(folder, archiveFolder))
 	if err != nil {
 		return Findings{}, err
 	}
@@ -74,8 +73,8 @@ func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Ro
 	a.openingsAt, _ = signaturesOf(a.openings).Heights() // There need be none.
 	if a.Days != (protocol.Days{}) {
 		err := a.replay(ctx, verifiers)
-		if a.Days.Until == 0 || a.Time < a.Days.Until { // It has come to what may only look like the archive's end.
-			err = errors.Join(err, archive.InspectFrom(fsys, blocks, a.Opening+1))
+		if a.Days.Until == 0 || a.Time < a.Days.Until { // It has come to the archive's end.
+			err = errors.Join(err, reader.Inspect(a.Opening+1))
 		}
 		return a.Findings, err
 	}
@@ -85,7 +84,7 @@ func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Ro
 		a.show("Checking the index", int64(height), int64(reader.Height()))
 	})
 	replayErr := a.replay(ctx, verifiers)
-	return a.Findings, errors.Join(replayErr, archive.Inspect(fsys, blocks), err, indexErr)
+	return a.Findings, errors.Join(replayErr, reader.Inspect(1), err, indexErr)
 }
 
 type auditor struct {

@@ -25,14 +25,15 @@ type CopyWatcher struct {
 
 // Copy brings the store in one folder up to the store in another, which may be in use, and returns
 // the copy's height. Only the archive is copied, and only what is new or damaged. A copy never has a gap, so
-// it stops at any that the source has beyond its end. The watcher may be nil.
+// it stops at any that the source has beyond its end. A copy that is refused is not changed. The watcher may be nil.
 func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatcher) (height uint64, err error) {
 	watcher = cmp.Or(watcher, new(CopyWatcher))
 	source, err := archive.OpenReader(fsys, fsys.PathJoin(from, archiveFolder))
 	if err != nil {
 		return 0, err
 	}
-	if err := disk.MakeFolder(fsys, to); err != nil {
+	blocks := fsys.PathJoin(to, archiveFolder)
+	if err := disk.MakeFolder(fsys, blocks); err != nil {
 		return 0, err
 	}
 	lock, err := lock(fsys, to)
@@ -40,15 +41,22 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatch
 		return 0, err
 	}
 	defer lock.Close()
-	target, err := archive.Open(fsys, fsys.PathJoin(to, archiveFolder), archive.DefaultVolumeSize, slog.Default())
+	earlier, err := archive.OpenReader(fsys, blocks)
+	if err == nil {
+		err = earlier.CheckSource(source)
+	}
+	if err == nil && watcher.Ready != nil {
+		err = withLastEpoch(source, watcher.Ready)
+	}
+	if err != nil {
+		return 0, err
+	}
+	target, err := archive.Open(fsys, blocks, archive.DefaultVolumeSize, slog.Default())
 	if err != nil {
 		return 0, err
 	}
 	// These may be of other blocks than the copy gets.
 	err = errors.Join(dropStatesAbove(checkpointsIn(fsys, to), target.Height()), history.Discard(fsys, fsys.PathJoin(to, indexFolder)))
-	if err = cmp.Or(err, target.CheckSource(source)); err == nil && watcher.Ready != nil {
-		err = withLastEpoch(source, watcher.Ready)
-	}
 	if err == nil {
 		err = target.CopyFrom(ctx, source, watcher.Progress)
 	}
@@ -117,9 +125,10 @@ func copyFile(from, to disk.Series, height uint64) error {
 	})
 }
 
-// CheckEnd says if a store that nobody is writing has lost its end, or has a damaged block in its newest file. Copy stops there, as at a torn write.
-func CheckEnd(fsys disk.FS, folder string) error {
-	return archive.InspectEnd(fsys, fsys.PathJoin(folder, archiveFolder))
+// IsTorn reports whether the store in a folder ends in a write that nobody is finishing.
+func IsTorn(folder string) bool {
+	blocks, err := archive.OpenReader(disk.OS, disk.OS.PathJoin(folder, archiveFolder))
+	return err == nil && blocks.IsTorn() && !IsOpen(folder)
 }
 
 func withLastEpoch(r *archive.Reader, use func(uint32) error) error {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"io"
 	"log/slog"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -29,7 +31,7 @@ func rivalStory() *story {
 	return s
 }
 
-// cutBack returns a disk that had theStory's first nine blocks, until a flipped bit in the block after the fork.
+// cutBack returns a disk that had theStory's first nine blocks, until its file was cut within the block after the fork.
 // It has then been given the rival history.
 func cutBack(t *testing.T) (*vfs.MemFS, *story) {
 	mem, old, rival := vfs.NewMem(), theStory(), rivalStory()
@@ -39,7 +41,8 @@ func cutBack(t *testing.T) (*vfs.MemFS, *story) {
 	good := fixture.Must(mem.Stat(path)).Size()
 	require.NoError(t, old.tell(store, 9, ignore)) // with a checkpoint at 7
 	require.NoError(t, store.Close())
-	flip(t, mem, path, int(good)+20)
+	volume := fixture.Must(disk.Read(mem, path))
+	require.NoError(t, disk.Replace(mem, path, func(w io.Writer) error { _, err := w.Write(volume[:good+20]); return err }))
 
 	store = fixture.Must(Open(folder, Options{FS: mem, Log: slog.New(slog.DiscardHandler)}))
 	fixture.Must(store.Load(t.Context(), Source{Charter: old.Charter, Verifiers: old.Verifiers}))

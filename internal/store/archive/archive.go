@@ -3,7 +3,7 @@
 //
 // Blocks lie end to end in volumes: files of about 16 MiB, each named for its first height. Only
 // the last volume grows, and the next is begun only once it is synced, so a crash can tear nothing
-// but the end of the last. Whatever else fails its checksum is damage. A block has the same bytes on
+// but the end of the last (end.go). Whatever else fails its checksum is damage. A block has the same bytes on
 // every node, so damage is mended with a peer's copy, and the blocks after it are never given up.
 //
 // Readers see only what is durable. After a failed write or fsync nobody knows what the disk holds,
@@ -60,29 +60,28 @@ type Archive struct {
 	intact              atomic.Bool
 }
 
-// Open opens or creates the archive in a folder, and cuts off a torn tail.
+// Open opens or creates the archive in a folder, and sets aside whatever follows its last sound block.
 func Open(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Archive, error) {
 	if err := disk.Prepare(fsys, folder); err != nil {
 		return nil, err
 	}
 	a := &Archive{volumeSize: volumeSize, log: log}
-	intact, torn, err := a.loadTidily(fsys, folder)
+	kept, leftover, err := a.loadTidily(fsys, folder)
 	if err != nil {
 		return nil, err
 	}
 	first := a.firsts[len(a.firsts)-1]
-	if len(torn) > 0 {
-		// A flipped bit can look like a torn write, so the end is set aside and not deleted.
+	if len(leftover) > 0 {
 		aside := a.volumes.Path(first) + ".cut"
-		log.Warn("cutting off the end of the archive", "height", a.height, "bytes", len(torn), "kept_in", aside)
-		if err := disk.Replace(fsys, aside, writeAll(torn)); err != nil {
+		log.Warn("cutting off the end of the archive", "height", a.height, "bytes", len(leftover), "blocks_lost", a.end.saved-a.height, "kept_in", aside)
+		if err := disk.Replace(fsys, aside, writeAll(leftover)); err != nil {
 			return nil, err
 		}
 	}
 	// The volume is written again even if it is whole: after a kill or a failed fsync, what was just
 	// read may have been only in the page cache.
 	a.appended = a.height
-	if err := a.begin(first, intact); err != nil {
+	if err := a.begin(first, kept); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(a.renewFlag(), a.dropLaterCertificates(first)); err != nil {

@@ -51,6 +51,14 @@ func grow(t *testing.T, a *Archive, to uint64, synced func(uint64)) {
 	}
 }
 
+func inspect(fsys disk.FS, folder string) error {
+	r, err := OpenReader(fsys, folder)
+	if err != nil {
+		return err
+	}
+	return r.Inspect(1)
+}
+
 func ignore(uint64) {}
 
 // readAll fails the test at a wrong block, and returns the error that ended the reading, if any.
@@ -289,7 +297,7 @@ func TestTheDamagedCertificatesOfAVolumeThatWasLostAreClearedAway(t *testing.T) 
 	_, err = a.Check(1)
 	require.NoError(t, err)
 	require.NoError(t, a.Close())
-	require.NoError(t, Inspect(mem, folder))
+	require.NoError(t, inspect(mem, folder))
 }
 
 // At start-up, the replay and the scrubber can meet the same damage.

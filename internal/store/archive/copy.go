@@ -9,21 +9,31 @@ import (
 	"slices"
 )
 
-// CheckSource returns an error unless another archive has all of this one's blocks.
-func (a *Archive) CheckSource(source *Reader) error {
-	shared := a.Height()
-	if source.Height() < shared {
-		return fmt.Errorf("the copy has %d blocks and the node only %d, so the copy is left as it is; if the node has lost blocks for good, choose a new folder", shared, source.Height())
+// CheckSource returns an error unless another archive has all of this one's blocks, and those that it has lost from its end.
+func (r *Reader) CheckSource(source *Reader) error {
+	if source.Height() < r.end.saved {
+		return errors.Join(fmt.Errorf("the copy has %d blocks and the node only %d, so the copy is left as it is; if the node has lost blocks for good, choose a new folder", r.end.saved, source.Height()), source.lost())
 	}
-	if shared > 0 {
-		ours, err := a.Block(shared)
-		theirs, otherErr := source.Block(shared)
-		if err := errors.Join(err, otherErr); err != nil {
-			return err
+	if lost := r.lost(); lost != nil {
+		for block, err := range source.Blocks(r.Height() + 1) {
+			if err != nil {
+				return errors.Join(lost, err)
+			} else if block.Height == r.end.saved {
+				break
+			}
 		}
-		if !bytes.Equal(ours.Data, theirs.Data) {
+	}
+	for shared := r.Height(); shared > 0; {
+		ours, err := r.Block(shared)
+		if damage, ok := errors.AsType[*DamageError](err); ok {
+			shared = damage.Height - 1
+			continue
+		}
+		theirs, otherErr := source.Block(shared)
+		if err = errors.Join(err, otherErr); err == nil && !bytes.Equal(ours.Data, theirs.Data) {
 			return fmt.Errorf("the two archives differ at block %d, so the copy is left as it is; after a recovery, choose a new folder", shared)
 		}
+		return err
 	}
 	return nil
 }

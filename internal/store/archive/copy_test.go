@@ -70,7 +70,7 @@ func TestCopyingAgainMendsTheCopyOrFails(t *testing.T) {
 				require.ErrorIs(t, err, disk.ErrDamaged)
 				return
 			}
-			require.NoError(t, errors.Join(err, Inspect(disk.OS, to)))
+			require.NoError(t, errors.Join(err, inspect(disk.OS, to)))
 			mended := fixture.Must(OpenReader(disk.OS, to))
 			for height := uint64(1); height <= 30; height++ {
 				require.Equal(t, blockAt(height), fixture.Must(mended.Block(height)))

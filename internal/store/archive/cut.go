@@ -29,13 +29,17 @@ func CutAfter(fsys disk.FS, folder string, height uint64) error {
 		if err != nil {
 			return err
 		}
-		rest, path := bytes.NewReader(records), r.volumes.Path(first)
-		for next := first; next <= min(height, r.height); next++ {
-			if _, err := readBlock(rest, int64(rest.Len()), next); err != nil {
+		kept, path := 0, r.volumes.Path(first)
+		for next := first; next <= min(height, r.height); {
+			rest := records[kept:]
+			if block, err := readBlock(bytes.NewReader(rest), int64(len(rest)), next); err == nil {
+				kept, next = kept+int(block.size()), next+1
+			} else if size, after := badStretch(rest, next, r.height); next < after && after <= height+1 {
+				kept, next = kept+size, after
+			} else {
 				return r.explain(err, first, next)
 			}
 		}
-		kept := len(records) - rest.Len()
 		if err := disk.Replace(fsys, path+".cut", writeAll(records[kept:])); err != nil {
 			return err
 		}

@@ -78,8 +78,8 @@ func (r *Reader) lacks(height uint64) error {
 
 // loadTidily is load for one who will write. An archive never ends in a gap, so if every block above one is lost, it ends
 // before the gap. The files of gaps that do not count are removed, or a later volume of the same name would revive them.
-func (r *Reader) loadTidily(fsys disk.FS, folder string) (intact, torn []byte, err error) {
-	if intact, torn, err = r.load(fsys, folder); err != nil {
+func (r *Reader) loadTidily(fsys disk.FS, folder string) (kept, leftover []byte, err error) {
+	if kept, leftover, err = r.load(fsys, folder); err != nil {
 		return nil, nil, err
 	}
 	if r.lacks(r.height) != nil {
@@ -95,7 +95,7 @@ func (r *Reader) loadTidily(fsys disk.FS, folder string) (intact, torn []byte, e
 			err = errors.Join(err, fsys.Remove(r.gapFiles().Path(above)))
 		}
 	}
-	return intact, torn, err
+	return kept, leftover, err
 }
 
 // Skip durably adds a block that lies beyond the next, given the hash of the outcome before it.

@@ -55,14 +55,6 @@ func (r *Reader) writeFlag(height uint64) error {
 	return disk.Replace(r.volumes.FS, r.flagPath(), writeAll(intactFormat.Header(), mark, make([]byte, slotSize-len(mark)), mark))
 }
 
-// lost returns an error if the archive, when it was opened, ended below a height that it had promised.
-func (r *Reader) lost() error {
-	if height := r.Height(); height < r.promised {
-		return fmt.Errorf("blocks %d to %d were saved in %s, and are gone: %w", height+1, r.promised, r.volumes.Folder, disk.ErrDamaged)
-	}
-	return nil
-}
-
 // Intact reports whether the archive is marked as intact.
 func (a *Archive) Intact() bool { return a.intact.Load() }
 
@@ -113,7 +105,7 @@ func (a *Archive) promise(height uint64) error {
 
 // renewFlag keeps the flag of an archive that has just been opened, unless blocks that it promised are gone.
 func (a *Archive) renewFlag() error {
-	if err := a.lost(); err != nil {
+	if err := a.lost(); err != nil && a.flagged {
 		a.log.Warn("the archive is not intact until this node has voted again", "reason", err)
 	} else if a.flagged {
 		return a.raiseFlag()

@@ -28,7 +28,7 @@ func TestWhateverIsCutFromTheEndOfAnArchiveLeavesItNotIntact(t *testing.T) {
 		for _, left := range [][]byte{flipped, volume[:offset]} {
 			mem := good.CrashClone(vfs.CrashCloneCfg{})
 			require.NoError(t, disk.Replace(mem, path, writeAll(left)))
-			require.ErrorIs(t, Inspect(mem, folder), disk.ErrDamaged)
+			require.ErrorIs(t, inspect(mem, folder), disk.ErrDamaged)
 			a := open(t, mem)
 			require.False(t, a.Intact(), "with %d blocks of %d", a.Height(), top)
 			grow(t, a, top, ignore) // which may be other blocks

@@ -97,8 +97,13 @@ func (a *Archive) divide(first uint64) error {
 func fill(ctx context.Context, old []byte, first, last uint64, full int64, fetch Fetch) (mended []byte, next uint64, fetched bool, err error) {
 	mended = volumeFormat.Header()
 	var copies [][]byte // from height on
-	for height := first; height <= last; height++ {
-		if len(old) == 0 && int64(len(mended)) >= full {
+	var sound uint64    // the first sound block after the damage, or 0
+	var fromSound []byte
+	for height, searched := first, false; height <= last; height++ {
+		if height == sound {
+			old, searched = fromSound, false
+		}
+		if len(old) == 0 && sound < height && int64(len(mended)) >= full {
 			return mended, height, fetched, nil
 		}
 		block, damaged := readBlock(bytes.NewReader(old), int64(len(old)), height)
@@ -108,11 +113,30 @@ func fill(ctx context.Context, old []byte, first, last uint64, full int64, fetch
 					return append(mended, old...), 0, fetched, fmt.Errorf("fetching block %d to mend the archive: %w", height, err)
 				}
 			}
-			block, fetched = Record{Height: height, Data: copies[0]}, true
+			if block = (Record{Height: height, Data: copies[0]}); !searched {
+				size, after := badStretch(old, height, last)
+				if after == height+1 && !fits(block, old[:size]) {
+					return append(mended, old...), 0, fetched, fmt.Errorf("block %d is damaged, and %w", height, errOtherHistory)
+				}
+				sound, fromSound, searched = after, old[size:], true
+			}
+			fetched = true
 		}
-		// The good copy is as long as the damaged one was, so the next record is where it always was.
-		old, copies = old[min(int64(len(old)), block.size()):], copies[min(len(copies), 1):]
+		// The good copy is as long as the damaged one was. Even if it is not, it never takes the place of a sound one.
+		room := len(old)
+		if height < sound {
+			room -= len(fromSound)
+		}
+		old, copies = old[min(int64(room), block.size()):], copies[min(len(copies), 1):]
 		mended = block.appendTo(mended)
 	}
 	return mended, last + 1, fetched, nil
+}
+
+var errOtherHistory = errors.New("the copy that would mend it is of another history, as after a recovery that gave it up; keep this folder, and go on with an empty one")
+
+// fits reports whether a block is as long as a damaged record is, or says that it is.
+func fits(block Record, damaged []byte) bool {
+	_, claimed := readFrame(damaged)
+	return block.size() == claimed || block.size() == int64(len(damaged))
 }

@@ -29,6 +29,7 @@ type Reader struct {
 	// What the flag of an intact archive said when it was opened.
 	flagged  bool
 	promised uint64
+	end      end
 
 	mu        sync.Mutex
 	height    uint64
@@ -62,14 +63,16 @@ func OpenReader(fsys disk.FS, folder string) (*Reader, error) {
 	return r, err
 }
 
-// load lists the volumes, and splits the last into its intact records and whatever follows them.
-func (r *Reader) load(fsys disk.FS, folder string) (intact, torn []byte, err error) {
+// load lists the volumes, and splits the last after its last sound block.
+func (r *Reader) load(fsys disk.FS, folder string) (kept, leftover []byte, err error) {
 	r.volumes = disk.Series{FS: fsys, Folder: folder, Suffix: ".blocks"}
 	r.certificates = disk.Series{FS: fsys, Folder: folder, Suffix: ".certificates"}
-	r.positions, r.damage = map[uint64][]position{}, make(chan uint64, 1)
-	if err := r.readFlag(); err != nil { // first, since a running node raises it last
+	r.firsts, r.positions, r.damage = []uint64{1}, map[uint64][]position{}, make(chan uint64, 1)
+	// The flag and the certificates are read before the blocks, since a running node writes them after.
+	if err := r.readFlag(); err != nil {
 		return nil, nil, err
 	}
+	certified := r.highestCertified()
 	if r.firsts, err = r.volumes.Heights(); err != nil {
 		return nil, nil, err
 	}
@@ -84,14 +87,11 @@ func (r *Reader) load(fsys disk.FS, folder string) (intact, torn []byte, err err
 	if err != nil {
 		return nil, nil, err
 	}
-	rest, size := bytes.NewReader(records), int64(0)
-	for r.height = first - 1; ; r.height++ {
-		block, err := readBlock(rest, int64(rest.Len()), r.height+1)
-		if err != nil {
-			return records[:size], records[size:], nil
-		}
-		size += block.size()
+	if r.height, r.end = r.findEnd(records, first, certified); r.end.damaged > 0 {
+		r.report(r.end.damaged)
 	}
+	size := len(records) - r.end.leftover
+	return records[:size], records[size:], nil
 }
 
 // readVolume returns what follows a volume's header, as far as it can be read. A missing file or a
@@ -157,6 +157,7 @@ func (r *Reader) Block(height uint64) (Record, error) {
 }
 
 // scan visits the blocks from a height to the end of its volume, until visit returns false.
+// Damage before that height is reported, and passed over.
 func (r *Reader) scan(from uint64, visit func(Record) bool) error {
 	if err := r.lacks(from); err != nil {
 		return err
@@ -169,24 +170,50 @@ func (r *Reader) scan(from uint64, visit func(Record) bool) error {
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err == nil {
-		err = volumeFormat.ReadHeader(file)
-	}
 	if err != nil {
 		return r.explain(err, first, from)
 	}
+	if err := volumeFormat.ReadHeader(file); errors.Is(err, disk.ErrDamaged) && from > first {
+		r.report(first)
+	} else if err != nil {
+		return r.explain(err, first, from)
+	}
 	rest := bufio.NewReaderSize(io.NewSectionReader(file, at.offset, info.Size()-at.offset), positionSpacing)
-	for ; at.height <= last; at.height++ {
+	for at.height <= last {
 		block, err := readBlock(rest, info.Size()-at.offset, at.height)
+		if errors.Is(err, disk.ErrDamaged) && at.height < from {
+			if next, after := passOver(file, info.Size(), at, last); at.height < next.height && next.height <= from {
+				r.report(at.height)
+				rest.Reset(bytes.NewReader(after))
+				at = next
+				continue
+			}
+		}
 		if err != nil {
 			return r.explain(err, first, at.height)
 		}
 		r.remember(first, at)
-		if at.offset += block.size(); block.Height >= from && !visit(block) {
+		if at = (position{at.height + 1, at.offset + block.size()}); block.Height >= from && !visit(block) {
 			break
 		}
 	}
 	return nil
+}
+
+// passOver returns the first sound block after a bad one, and the volume from there on. Its height is 0 if there is none.
+func passOver(volume io.ReaderAt, size int64, bad position, last uint64) (position, []byte) {
+	rest := make([]byte, max(size-bad.offset, 0))
+	n, _ := volume.ReadAt(rest, bad.offset) // What cannot be read has no sound block.
+	skipped, height := badStretch(rest[:n], bad.height, last)
+	return position{height, bad.offset + int64(skipped)}, rest[skipped:n]
+}
+
+// report tells whoever mends damage.
+func (r *Reader) report(height uint64) {
+	select {
+	case r.damage <- height:
+	default:
+	}
 }
 
 // explain says where a read failed, and tells whoever mends damage.
@@ -195,10 +222,7 @@ func (r *Reader) explain(err error, first, height uint64) error {
 	if !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	select {
-	case r.damage <- height:
-	default:
-	}
+	r.report(height)
 	return &DamageError{Path: path, Height: height}
 }
 
