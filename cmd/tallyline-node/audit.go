@@ -110,9 +110,6 @@ func audit(ctx context.Context, folder *home.Home, charter string, scope store.S
 	if roster, err = withSaved(roster, folder); err == nil {
 		r.Findings, err = store.Audit(ctx, disk.OS, folder.StoreDir(), roster, roster.BlockVerifier, scope)
 	}
-	if err == nil && (scope.Until == 0 || r.Time < scope.Until) {
-		err = checkFinished(folder)
-	}
 	if err == nil && r.Time < scope.From {
 		return nil, cli.Errorf(protocol.Malformed, "the archive has no certificate from %s or later; use a newer copy", scope.From.Day())
 	}

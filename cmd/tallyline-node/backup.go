@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -134,9 +135,6 @@ func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cl
 		}
 		return membership.CopyHandovers(source, target, epoch) // A block cannot be replayed without its epoch's.
 	}})
-	if err == nil {
-		err = checkFinished(source)
-	}
 	if restoring && height > 0 && errors.Is(err, disk.ErrDamaged) {
 		_, checkpointErr := copyCheckpoint(source, target)
 		return nil, errors.Join(fmt.Errorf("%w, so %s has only the backup's first %d blocks; its node can be started, and fetches the rest if its peers have them; if none has, try another backup", err, to, height), checkpointErr)
@@ -148,14 +146,6 @@ func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cl
 		return nil, err
 	}
 	return copied{Dir: to, Height: height, Checkpoint: checkpoint, noKey: noKey}, nil
-}
-
-// checkFinished refuses a backup with a torn end. A node or a mirror may be stopped in mid-write, but no backup that succeeded was.
-func checkFinished(folder *home.Home) error {
-	if folder.IsBackup() && store.IsTorn(folder.StoreDir()) {
-		return fmt.Errorf("%s ends in part of a block, since it was cut short or the backup that wrote it did not finish: %w", folder.Dir, disk.ErrDamaged)
-	}
-	return nil
 }
 
 // copyCheckpoint trusts a folder that has the node's key as it would the node's own disk. Any other may be a stranger's,

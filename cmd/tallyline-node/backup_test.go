@@ -4,11 +4,14 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
@@ -238,4 +241,60 @@ func TestAnOldKeyThatIsCopiedIntoANewFolderIsNoNewNode(t *testing.T) {
 		require.NoError(t, fixture.Must(home.Open(dir)).IfNew(func() error { isNew = true; return nil }))
 		require.Equal(t, !copied, isNew)
 	}
+}
+
+func newestVolume(folder string) string {
+	return slices.Max(fixture.Must(filepath.Glob(filepath.Join(home.At(folder).StoreDir(), "archive", "*.blocks"))))
+}
+
+func flipNewestVolume(t *testing.T, folder string, at func(size int) int) {
+	data := fixture.Must(os.ReadFile(newestVolume(folder)))
+	data[at(len(data))] ^= 1
+	require.NoError(t, os.WriteFile(newestVolume(folder), data, 0o600))
+}
+
+func archiveFiles(folder string) map[string]string {
+	files := map[string]string{}
+	for _, path := range fixture.Must(filepath.Glob(filepath.Join(home.At(folder).StoreDir(), "archive", "*"))) {
+		files[filepath.Base(path)] = string(fixture.Must(os.ReadFile(path)))
+	}
+	return files
+}
+
+func TestADamagedBackupIsNeitherCopiedShortNorCutByARefusalAndIsMended(t *testing.T) {
+	for name, at := range map[string]func(int) int{"first block": func(int) int { return 40 }, "last block": func(size int) int { return size - 1 }} {
+		t.Run(name, func(t *testing.T) {
+			node, handOver := nodeWithHandovers(t)
+			early, backup := filepath.Join(t.TempDir(), "early"), filepath.Join(t.TempDir(), "backup")
+			handOver()
+			fixture.Must(copyNode(t.Context(), node.Dir, early, false))
+			handOver()
+			fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
+			sound := fixture.Must(audit(t.Context(), home.At(backup), "", store.Scope{}))
+			flipNewestVolume(t, backup, at)
+			damaged := archiveFiles(backup)
+
+			_, err := copyNode(t.Context(), backup, filepath.Join(t.TempDir(), "copy"), true)
+			assert.ErrorIs(t, err, disk.ErrDamaged)
+			_, err = copyNode(t.Context(), early, backup, false)
+			assert.ErrorContains(t, err, "left as it is")
+			require.True(t, maps.Equal(damaged, archiveFiles(backup)), "a refused backup changed the copy")
+
+			fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
+			require.Equal(t, sound, fixture.Must(audit(t.Context(), home.At(backup), "", store.Scope{})))
+		})
+	}
+}
+
+func TestABackupWhoseNextRunStoppedInMidWriteCanBeRestored(t *testing.T) {
+	node, handOver := nodeWithHandovers(t)
+	backup := filepath.Join(t.TempDir(), "backup")
+	handOver()
+	saved := fixture.Must(copyNode(t.Context(), node.Dir, backup, false)).(copied)
+	handOver()
+	size := fixture.Must(os.Stat(newestVolume(backup))).Size()
+	require.NoError(t, os.WriteFile(newestVolume(backup), fixture.Must(os.ReadFile(newestVolume(node.Dir)))[:size+30], 0o600))
+	restored, err := copyFolder(t.Context(), backup, filepath.Join(t.TempDir(), "restored"), false, true)
+	require.NoError(t, err)
+	require.Equal(t, saved.Height, restored.(copied).Height)
 }

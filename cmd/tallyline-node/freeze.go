@@ -78,7 +78,14 @@ func freeze(ctx context.Context, folder *home.Home, roster *protocol.Roster, epo
 		return nil, protocol.Errorf(protocol.UnknownCommittee, "neither this node nor any that answers knows of an epoch after %d. Start the nodes, and give the epoch that `tallyline-node status` shows. "+
 			`If epoch %d was published, read "If a handover is lost" in the runbook`, roster.Epoch(), epoch)
 	} else if epoch < roster.Epoch() {
-		return freezing{Epoch: roster.Epoch(), says: fmt.Sprintf("Epoch %d is over, so nothing was changed. The ledger is in epoch %d.", epoch, roster.Epoch())}, nil
+		says := fmt.Sprintf("Epoch %d is over, so nothing was changed. The ledger is in epoch %d.", epoch, roster.Epoch())
+		frozen, err := recovery.FreezeHolds(folder, roster)
+		if err != nil {
+			return nil, err
+		} else if frozen {
+			says += " The node is still frozen, since no recovery has followed its freeze. If none is needed, run `tallyline-node freeze --undo`."
+		}
+		return freezing{roster.Epoch(), frozen, says}, nil
 	}
 	if err := recovery.Freeze(folder, epoch); err != nil {
 		return nil, err

@@ -177,6 +177,9 @@ func (a *auditor) checkOpening(height uint64) error {
 		if digestOf(bufio.NewReader(state)) != digestOf(a.ledger.Snapshot()) {
 			return errors.New("it differs from the archive")
 		}
+		if _, err := verifySnapshot(a.openings, a.roster, height); protocol.CodeOf(err) != protocol.UnknownCommittee { // Its signers may be of a later epoch than the archive.
+			return err
+		}
 		return nil
 	})
 	if err != nil && !errors.Is(err, disk.ErrOtherFormat) && !errors.Is(err, fs.ErrNotExist) { // No audit would start from those.

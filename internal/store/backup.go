@@ -98,7 +98,9 @@ func CopyCheckpoint(fsys disk.FS, from, to string, roster *protocol.Roster) (uin
 		if kept = newestUpTo(kept, certified.Height); err != nil {
 			return 0, err
 		}
-		return height, removeCheckpoints(target, func(height uint64) bool { return !slices.Contains(kept, height) })
+		return height, removeCheckpoints(target, func(other uint64) bool {
+			return !slices.Contains(kept, other) || other != height && isDamaged(target, other)
+		})
 	}
 	return 0, nil
 }
@@ -113,6 +115,10 @@ func isSound(checkpoints disk.Series, height uint64, roster *protocol.Roster) bo
 	}) == nil
 }
 
+func isDamaged(checkpoints disk.Series, height uint64) bool {
+	return errors.Is(checkpointFormat.Load(checkpoints.FS, checkpoints.Path(height), func(io.Reader) error { return nil }), disk.ErrDamaged)
+}
+
 func copyFile(from, to disk.Series, height uint64) error {
 	file, err := from.FS.Open(from.Path(height))
 	if err != nil {
@@ -123,12 +129,6 @@ func copyFile(from, to disk.Series, height uint64) error {
 		_, err := io.Copy(w, file)
 		return err
 	})
-}
-
-// IsTorn reports whether the store in a folder ends in a write that nobody is finishing.
-func IsTorn(folder string) bool {
-	blocks, err := archive.OpenReader(disk.OS, disk.OS.PathJoin(folder, archiveFolder))
-	return err == nil && blocks.IsTorn() && !IsOpen(folder)
 }
 
 func withLastEpoch(r *archive.Reader, use func(uint32) error) error {

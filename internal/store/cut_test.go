@@ -31,6 +31,11 @@ func rivalStory() *story {
 	return s
 }
 
+func truncate(t *testing.T, fsys disk.FS, path string, size int) {
+	data := fixture.Must(disk.Read(fsys, path))
+	require.NoError(t, disk.Replace(fsys, path, func(w io.Writer) error { _, err := w.Write(data[:size]); return err }))
+}
+
 // cutBack returns a disk that had theStory's first nine blocks, until its file was cut within the block after the fork.
 // It has then been given the rival history.
 func cutBack(t *testing.T) (*vfs.MemFS, *story) {
@@ -41,8 +46,7 @@ func cutBack(t *testing.T) (*vfs.MemFS, *story) {
 	good := fixture.Must(mem.Stat(path)).Size()
 	require.NoError(t, old.tell(store, 9, ignore)) // with a checkpoint at 7
 	require.NoError(t, store.Close())
-	volume := fixture.Must(disk.Read(mem, path))
-	require.NoError(t, disk.Replace(mem, path, func(w io.Writer) error { _, err := w.Write(volume[:good+20]); return err }))
+	truncate(t, mem, path, int(good)+20)
 
 	store = fixture.Must(Open(folder, Options{FS: mem, Log: slog.New(slog.DiscardHandler)}))
 	fixture.Must(store.Load(t.Context(), Source{Charter: old.Charter, Verifiers: old.Verifiers}))

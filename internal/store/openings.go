@@ -70,20 +70,26 @@ func timeOfOpening(openings disk.Series, height uint64) (protocol.Time, error) {
 	return snapshot.Outcome.Time, nil
 }
 
-// copyOpenings gives a backup those up to a height that it lacks, or has with damage.
+// copyOpenings gives a backup those up to a height that it lacks, or has with damage. It removes a damaged one that the source cannot replace.
 func copyOpenings(source, target disk.Series, top uint64) error {
 	isWhole := func(openings disk.Series, height uint64) bool {
 		_, err := timeOfOpening(openings, height)
 		return err == nil && isSound(openings, height, nil)
 	}
 	heights, _ := source.Heights() // There need be none.
-	if len(heights) == 0 {
+	had, _ := target.Heights()
+	if heights = slices.Compact(slices.Sorted(slices.Values(append(heights, had...)))); len(heights) == 0 {
 		return nil
 	} else if err := disk.Prepare(target.FS, target.Folder); err != nil {
 		return err
 	}
 	for _, height := range heights {
-		if height > top || isWhole(target, height) || !isWhole(source, height) {
+		if height > top || isWhole(target, height) {
+			continue
+		} else if !isWhole(source, height) {
+			if err := removeCheckpoints(target, func(other uint64) bool { return other == height && isDamaged(target, height) }); err != nil {
+				return err
+			}
 			continue
 		}
 		err := copyFile(source, target, height)

@@ -122,3 +122,24 @@ func TestAMoveFromBeforeAPeriodThatIsUndoneInItHidesNoOther(t *testing.T) {
 	}
 	require.Equal(t, Findings{OpeningDebts: 60, OpeningCredits: 60}, found)
 }
+
+func TestAnAuditNamesADamagedStateOfABackupAndTheNextBackupLeavesNone(t *testing.T) {
+	for _, file := range []string{"openings/000000000007.signed", "openings/000000000007.state", "checkpoints/000000000014.state"} {
+		t.Run(file, func(t *testing.T) {
+			s, mem := slowStory(t)
+			backUp := func() {
+				fixture.Must(Copy(t.Context(), mem, folder, "/backup", nil))
+				fixture.Must(CopyCheckpoint(mem, folder, "/backup", nil))
+			}
+			backUp()
+			require.NoError(t, copyFile(checkpointsIn(mem, folder), checkpointsIn(mem, "/backup"), 14)) // as an earlier backup would have
+			require.NoError(t, mem.RemoveAll(folder+"/"+openingFolder))
+			flip(t, mem.(*vfs.MemFS), "/backup/"+file, 40)
+			_, err := s.auditDays(t, mem, "/backup", "", "")
+			require.Error(t, err)
+			backUp()
+			_, err = s.auditDays(t, mem, "/backup", "", "")
+			require.NoError(t, err)
+		})
+	}
+}

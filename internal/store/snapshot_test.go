@@ -164,7 +164,7 @@ func TestAGapThatLosesItsFileIsMendedAndOneThatLosesAllAboveItIsGone(t *testing.
 	s.reopen(t, mem, snapshotAt)
 
 	mem = skipped(t)
-	flip(t, mem, folder+"/archive/000000000021.blocks", 40)
+	truncate(t, mem, folder+"/archive/000000000021.blocks", 40)
 	s.reopen(t, mem, 8)
 }
 

@@ -68,7 +68,7 @@ func filesIn(dir string) (files []file) {
 
 // tearTail cuts the end off the file that was written last.
 func tearTail(w *witness, files []file, random *rand.Rand) error {
-	files = slices.DeleteFunc(files, func(f file) bool { return f.Name() == "INTACT" }) // It follows each block, and does not grow.
+	files = slices.DeleteFunc(files, func(f file) bool { return f.Name() == "INTACT" || f.Name() == "END" }) // They follow the blocks, and do not grow.
 	if len(files) == 0 {
 		return nil
 	}

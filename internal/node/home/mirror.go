@@ -18,19 +18,10 @@ func (h *Home) HasKey() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// IsBackup reports whether neither a node nor a mirror has run in the folder.
-func (h *Home) IsBackup() bool {
-	_, node := os.Stat(h.EngineDir())
-	_, mirror := os.Stat(h.mirrorKeyFile())
-	return errors.Is(node, fs.ErrNotExist) && errors.Is(mirror, fs.ErrNotExist)
-}
-
-func (h *Home) mirrorKeyFile() string { return filepath.Join(h.Dir, "mirror.key") }
-
 // OpenMirror opens a mirror's folder, or makes one of a new folder or an auditor's copy. Its key is in mirror.key, and
 // only says who is calling: no committee has it.
 func OpenMirror(dir string, roster *protocol.Roster) (*Home, error) {
-	h, keyFile := At(dir), At(dir).mirrorKeyFile()
+	h, keyFile := At(dir), filepath.Join(dir, "mirror.key")
 	if h.HasKey() {
 		return nil, protocol.Errorf("file_exists", "%s has a node's secret key; choose a new folder", dir)
 	}

@@ -54,14 +54,28 @@ func (r *Recovery) WatchForFreeze(ctx context.Context) error {
 }
 
 func (r *Recovery) readFreeze() error {
-	data, err := freezeFormat.ReadFile(disk.OS, freezePath(r.host.Home))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) { // Only a pledge is needed for safety.
-		r.frozenIn.Store(nil)
-		return nil
-	} else if err == nil {
-		r.frozenIn.Store(new(binary.BigEndian.Uint32(data)))
+	epoch, err := frozenIn(r.host.Home)
+	if err == nil {
+		r.frozenIn.Store(epoch)
 	}
 	return err
+}
+
+// frozenIn returns the epoch that Freeze was given, or nil.
+func frozenIn(h *home.Home) (*uint32, error) {
+	data, err := freezeFormat.ReadFile(disk.OS, freezePath(h))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) { // Only a pledge is needed for safety.
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return new(binary.BigEndian.Uint32(data)), nil
+}
+
+// FreezeHolds reports whether a node's operator has frozen it, and no recovery has come since.
+func FreezeHolds(h *home.Home, roster *protocol.Roster) (bool, error) {
+	epoch, err := frozenIn(h)
+	return epoch != nil && !recoveredSince(roster, *epoch), err
 }
 
 // Restored tells a stopped node that its disk has been put back to an earlier state. From its next start it counts as

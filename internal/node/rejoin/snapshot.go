@@ -228,6 +228,15 @@ func (r *Rejoiner) reach(ctx context.Context, m *protocol.Manifest) error {
 	if err == nil && r.Replica.Certified() < m.Outcome.Height {
 		err = r.extend(ctx, news, catchup.Point{Height: m.Outcome.Height - 1, Outcome: m.Previous})
 	}
+	for err == nil { // Adopting it reads the blocks that lead up to it, and is too late to mend them.
+		_, damage := s.HashAt(ctx, news.Roster.Ledger, m.Outcome.Height)
+		if damage == nil {
+			break
+		}
+		if failed := s.Mend(ctx, damage, r.FetchBlocks); failed != nil {
+			err = errors.Join(damage, failed)
+		}
+	}
 	return err
 }
 

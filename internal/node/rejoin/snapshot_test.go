@@ -3,6 +3,8 @@ package rejoin
 import (
 	"context"
 	"encoding/binary"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -67,4 +70,30 @@ func TestLiarsCannotTurnANodeToASnapshotThatLiesInItsGap(t *testing.T) {
 			require.Equal(t, []uint64{3}, fixture.Must(s.Replica.Store.Checkpoints()))
 		})
 	}
+}
+
+func TestANodeMendsTheBlockOfASnapshotBeforeItTakesThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene(t, time.Millisecond)
+		last := s.applied[2]
+		require.NoError(t, s.Replica.Store.Extend(s.applied[1].Outcome.Hash(s.coop.Ledger), []*protocol.Block{&last.Block}, new(s.coop.Certify(last.Outcome, 5))))
+		volume := filepath.Join(s.Home.StoreDir(), "archive", "000000000003.blocks")
+		data := fixture.Must(os.ReadFile(volume))
+		data[len(data)-1] ^= 1
+		require.NoError(t, os.WriteFile(volume, data, 0o600))
+
+		whole := fixture.Must(store.Open(t.TempDir(), store.Options{Log: s.Log}))
+		defer whole.Close()
+		require.NoError(t, whole.Extend(s.coop.Ledger, []*protocol.Block{&s.applied[0].Block, &s.applied[1].Block, &last.Block}, new(s.coop.Certify(last.Outcome, 5))))
+		for node := 1; node < len(s.meshes); node++ {
+			s.serveSnapshots(node, func() []uint64 { return []uint64{3} })
+		}
+		require.Equal(t, errNoSnapshot, s.takeSnapshot(t.Context(), s.awaitOffer(t.Context(), time.Second)), "no peer has the block yet")
+		for node := 1; node < len(s.meshes); node++ {
+			catchup.Serve(s.meshes[node], whole, s.Members.Roster, nil)
+			s.serveSnapshots(node, func() []uint64 { return []uint64{3} })
+		}
+		require.ErrorIs(t, s.takeSnapshot(t.Context(), s.awaitOffer(t.Context(), time.Second)), recovery.ErrStartOver)
+		require.Equal(t, []uint64{3}, fixture.Must(s.Replica.Store.Checkpoints()))
+	})
 }

@@ -84,7 +84,7 @@ func Open(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Arc
 	if err := a.begin(first, kept); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(a.renewFlag(), a.dropLaterCertificates(first)); err != nil {
+	if err := errors.Join(a.renewFlag(), a.dropLaterCertificates(first), a.noteEnd(a.height)); err != nil {
 		return nil, errors.Join(err, a.last.Close())
 	}
 	return a, nil
@@ -196,7 +196,10 @@ func (a *Archive) writeBlocks(records []byte) error {
 
 // Close syncs the archive and lets go of its files.
 func (a *Archive) Close() error {
-	_, err := a.Sync()
+	height, err := a.Sync()
+	if err == nil {
+		err = a.noteEnd(height)
+	}
 	_ = a.write(func() error { return errClosed }) // Only so that later writes are refused.
 	if a.flag != nil {
 		err = errors.Join(err, a.flag.Close())

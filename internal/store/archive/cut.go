@@ -24,6 +24,9 @@ func CutAfter(fsys disk.FS, folder string, height uint64) error {
 			return err
 		}
 	}
+	if err := r.noteEnd(min(height, r.height)); err != nil {
+		return err
+	}
 	for _, first := range slices.Backward(r.firsts) {
 		records, err := r.readVolume(first)
 		if err != nil {

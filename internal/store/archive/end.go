@@ -2,7 +2,10 @@ package archive
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
@@ -14,12 +17,40 @@ import (
 // or on anything after it, and the archive ends before it. Damage is as in any other volume: the sound blocks after it
 // count, and it is mended. If no sound block follows the damage, the archive has lost its end.
 
+// The file END has the height at which the archive was last opened or closed. So a backup, which has no flag and may have
+// no certificate for its last blocks, knows how long it should be. Releases 1 and 2 wrote none.
+var endFormat = disk.Format{Magic: "TLYend", Version: 1}
+
+func (r *Reader) endPath() string { return r.volumes.FS.PathJoin(r.volumes.Folder, "END") }
+
+func (r *Reader) noteEnd(height uint64) error {
+	return endFormat.Save(r.volumes.FS, r.endPath(), func(w io.Writer) error { return binary.Write(w, binary.BigEndian, height) })
+}
+
+func (r *Reader) notedEnd() (uint64, error) {
+	var height uint64
+	if err := endFormat.Load(r.volumes.FS, r.endPath(), func(file io.Reader) error { return binary.Read(file, binary.BigEndian, &height) }); err != nil {
+		return 0, err
+	}
+	return height, nil
+}
+
+// readSaved returns the highest block that the flag, END or a certificate shows to have been synced, and whether there
+// is an END. Call it before the blocks are read, since a running node writes all three after them.
+func (r *Reader) readSaved() (saved uint64, noted bool, err error) {
+	if saved, err = r.notedEnd(); errors.Is(err, disk.ErrTooNew) {
+		return 0, false, err
+	}
+	noted, err = err == nil, r.readFlag()
+	return max(saved, r.promised, r.highestCertified()), noted, err
+}
+
 // sectorSize is the least that a disk writes whole or not at all.
 const sectorSize = 512
 
 // An end is what was found in the newest volume when the archive was opened.
 type end struct {
-	// saved is the highest block that is known to have been written whole. It is above the height if the end is lost.
+	// saved is the highest block that counts as having been written whole. It is above the height if the end is lost.
 	saved uint64
 	// damaged is the first bad block below the height, or 0.
 	damaged uint64
@@ -27,9 +58,9 @@ type end struct {
 	leftover int
 }
 
-// findEnd returns the last sound block of the newest volume, given the highest block that has a certificate.
-func (r *Reader) findEnd(records []byte, first, certified uint64) (height uint64, e end) {
-	height, e = first-1, end{saved: max(r.promised, certified), leftover: len(records)}
+// findEnd returns the last sound block of the newest volume, given what readSaved has found.
+func (r *Reader) findEnd(records []byte, first, saved uint64, noted bool) (height uint64, e end) {
+	height, e = first-1, end{saved: saved, leftover: len(records)}
 	for rest, next := records, first; len(rest) > 0; {
 		if block, err := readBlock(bytes.NewReader(rest), int64(len(rest)), next); err == nil {
 			if next > height+1 && e.damaged == 0 {
@@ -40,8 +71,11 @@ func (r *Reader) findEnd(records []byte, first, certified uint64) (height uint64
 			continue
 		}
 		size, after := badStretch(rest, next, e.saved)
-		// The flag follows every sync. A certificate comes later, so without a flag the bytes themselves must tell.
+		// The flag follows every sync. END and the certificates lag, so without a flag the bytes themselves must tell.
 		if next > e.saved && (r.flagged || looksTorn(rest, size, disk.HeaderSize+len(records)-len(rest), next)) {
+			if !r.flagged && !noted { // This may be a copy of the folder that was cut short.
+				e.saved = next
+			}
 			break
 		}
 		rest, next, e.saved = rest[size:], after, max(e.saved, next)
@@ -120,6 +154,3 @@ func (r *Reader) lost() error {
 	}
 	return nil
 }
-
-// IsTorn reports whether the archive ended in an unfinished write when it was opened.
-func (r *Reader) IsTorn() bool { return r.end.leftover > 0 && r.lost() == nil }

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
@@ -9,6 +11,9 @@ import (
 // Inspect finds the damage that reading the blocks from a height on would not meet: in their certificates, and at the very end.
 func (r *Reader) Inspect(from uint64) error {
 	if err := r.lost(); err != nil {
+		return err
+	}
+	if _, err := r.notedEnd(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	firsts, err := r.certificates.Heights()

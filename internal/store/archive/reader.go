@@ -68,11 +68,10 @@ func (r *Reader) load(fsys disk.FS, folder string) (kept, leftover []byte, err e
 	r.volumes = disk.Series{FS: fsys, Folder: folder, Suffix: ".blocks"}
 	r.certificates = disk.Series{FS: fsys, Folder: folder, Suffix: ".certificates"}
 	r.firsts, r.positions, r.damage = []uint64{1}, map[uint64][]position{}, make(chan uint64, 1)
-	// The flag and the certificates are read before the blocks, since a running node writes them after.
-	if err := r.readFlag(); err != nil {
+	saved, noted, err := r.readSaved()
+	if err != nil {
 		return nil, nil, err
 	}
-	certified := r.highestCertified()
 	if r.firsts, err = r.volumes.Heights(); err != nil {
 		return nil, nil, err
 	}
@@ -87,7 +86,7 @@ func (r *Reader) load(fsys disk.FS, folder string) (kept, leftover []byte, err e
 	if err != nil {
 		return nil, nil, err
 	}
-	if r.height, r.end = r.findEnd(records, first, certified); r.end.damaged > 0 {
+	if r.height, r.end = r.findEnd(records, first, saved, noted); r.end.damaged > 0 {
 		r.report(r.end.damaged)
 	}
 	size := len(records) - r.end.leftover
