@@ -24,6 +24,9 @@ import (
 // patience bounds what should take a moment. It is long, for busy machines.
 const patience = 2 * time.Minute
 
+// committees bounds how many tests run nodes of their own at once. All share one disk, and each node syncs it for every vote.
+var committees = make(chan struct{}, 12)
+
 // shared is the committee of the tests that do not disturb one.
 var shared struct {
 	sync.Once
@@ -73,6 +76,7 @@ func ownWorld(t *testing.T, spec local.Spec) *world {
 
 // worldOf starts a committee of some build of tallyline-node.
 func worldOf(t *testing.T, spec local.Spec, binary string) *world {
+	timing.TakeTurn(t, committees)
 	timing.AvoidMonthsEnd()
 	spec.Dir, spec.Binary = t.TempDir(), binary
 	committee, err := start(spec)
@@ -91,6 +95,7 @@ func worldOf(t *testing.T, spec local.Spec, binary string) *world {
 // emptyWorld has no committee yet, only a block of ports for one.
 func emptyWorld(t *testing.T) (w *world, port int) {
 	t.Parallel()
+	timing.TakeTurn(t, committees)
 	w = &world{T: t, work: t.TempDir()}
 	port, release, err := local.ReservePorts()
 	w.check(err)
