@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -174,9 +177,23 @@ func TestLong_UnderVersion2OnlyTheFirstBooksAreImported(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4, Amend: func(c *protocol.Charter) { c.Rules = 2 }})
 	w.write("members.csv", "name,balance,limit\nAda,5,9\nBen,-5,9\n")
 	w.write("sorted.csv", "name,balance,limit\nBen,-5,9\nAda,5,9\n")
-	for range 2 {
-		w.says(w.text("account import STEWARD members.csv"), "5.00 above zero")
-	}
+	w.says(w.text("account import STEWARD members.csv"), "5.00 above zero")
+	keys := w.read("members.import/accounts.csv")
+	w.write("members.csv", "name,limit,opening balance\nAda,9.00,5.00\nBen,9.00,-5.00\n")
+	w.write("members.import/accounts.csv", "")
+	w.do("account import STEWARD members.csv")
+	w.equal("the keys, from a file that was only written otherwise", w.read("members.import/accounts.csv"), keys)
+
+	rival := []protocol.Opening{{Name: "A. Thorne", Balance: 5_00}, {Name: "B. Reed", Limit: 9_00, Balance: -5_00}}
+	transport := dial.New(dial.Options{})
+	defer transport.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	drafted := steward.Import{Members: rival, Expires: protocol.TimeOf(time.Now().Add(time.Hour))}.Orders()
+	c := client.New(w.Roster, transport, client.Options{})
+	drafted[0].Seen = c.Roster().PointOf(fixture.Must(c.Recent(ctx)))
+	w.write("rival.json", string(fixture.Must(drafted.Encode())))
+	w.refused("already_imported", "order propose STEWARD rival.json")
 	w.refused("already_imported", "account import STEWARD sorted.csv --namesakes")
 	w.equal("accounts", w.do("overview STEWARD").Accounts, 2)
 }

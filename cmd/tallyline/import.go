@@ -300,7 +300,9 @@ func (j *importJob) read() error {
 	}
 	j.watchdog.Stop()
 	defer j.progressed()
-	if j.list, err = steward.ParseMembers(file); err != nil {
+	if j.list, err = steward.ParseMembers(file); err != nil && j.has(planName) {
+		return fmt.Errorf("%s: %w; the import in %s may have begun, so if the mended file is refused too, finish it with the release that began it", j.path, err, j.dir)
+	} else if err != nil {
 		return fmt.Errorf("%s: %w; nothing was imported", j.path, err)
 	}
 	j.source = protocol.HashOf(file)
@@ -336,7 +338,7 @@ func (j *importJob) prepare(now protocol.Time) error {
 	} else if j.invite && !plan.Invite {
 		return cli.Errorf("import_changed", "the import in %s began with recovery keys; finish it without --invite, or if it was never sent, start afresh with another --out", j.dir)
 	}
-	j.plan, j.Import = plan, steward.Import{Members: j.list.Members, Seen: plan.Seen, Secret: steward.Secret(plan.Secret), Expires: plan.Expires, Invite: plan.Invite, Ref: plan.Books.Ref}
+	j.plan, j.Import = plan, plan.importOf(j.list)
 	j.file = &orderFile{filepath.Join(j.dir, ordersName), j.Roster(), j.Orders()}
 	j.file.orders.Sign(plan.Ledger, j.keys...)
 
@@ -362,12 +364,22 @@ func (j *importJob) loadPlan(source protocol.Hash, now protocol.Time) (plan impo
 		}
 		return plan, keyfile.Create(path, text)
 	}
-	if err == nil && (json.Unmarshal(text, &plan) != nil || plan.Ledger != ledger || plan.Source != source) {
+	if err == nil && (json.Unmarshal(text, &plan) != nil || plan.Ledger != ledger || plan.Source != source && !j.hasBegunWith(plan)) {
 		err = cli.Errorf("import_changed", "%s belongs to the import of a different file, whose accounts may be open; "+
 			"finish that with the file as it was, and put further members in a file of their own; to mend a proposal, withdraw it first; "+
 			"if it was never sent, start afresh with another --out", j.dir)
 	}
 	return plan, err
+}
+
+// hasBegunWith reports whether a plan has brought the first part of this very list, whose books stand for all its rows.
+// The file may have had to be mended since, as when a later release no longer takes one of its headings.
+func (j *importJob) hasBegunWith(plan importPlan) bool {
+	return j.mover().HasBrought(j.ctx, plan.importOf(j.list).Orders()[0].Action)
+}
+
+func (p importPlan) importOf(list steward.MemberList) steward.Import {
+	return steward.Import{Members: list.Members, Seen: p.Seen, Secret: steward.Secret(p.Secret), Expires: p.Expires, Invite: p.Invite, Ref: p.Books.Ref}
 }
 
 func (j *importJob) submit() (cli.Result, error) {

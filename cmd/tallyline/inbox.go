@@ -257,6 +257,11 @@ func withNamesakesFlag(cmd *cobra.Command, namesakes *bool) *cobra.Command {
 // checkNames stops orders that may give a member a second account, unless namesakes are allowed.
 // An import of one member looks like any other opening, so all are checked.
 func (s *session) checkNames(orders steward.Orders, keys []ed25519.PrivateKey, allowed bool) error {
+	if len(keys) > 0 {
+		if err := (steward.Mover{Client: s.Client, Key: keys[0]}).CheckOrders(s.ctx, orders, s.progressed); err != nil {
+			return err
+		}
+	}
 	if !orders[0].Action.Kind.Opens() || allowed && (len(keys) == 0 || !protocol.HasMemberNos(orders.Openings())) {
 		return nil
 	} else if len(keys) == 0 {

@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -127,4 +128,21 @@ func TestAStaffTillIsScreenedAtEveryHeightOnceAllNodesHaveTheRule(t *testing.T) 
 	require.Equal(t, s.read(s.owner, old), s.read(s.till, old), "nodes that are not upgraded must co-sign it")
 	s.Amend(func(b *p.Bylaws) { b.Rules = 2 })
 	require.Equal(t, s.sales, amountsOf(s.read(s.till, old).Statement.Entries))
+}
+
+func TestAStaffTillDoesNotReadWagesThatItsAccountIsPaid(t *testing.T) {
+	if knownbug.Shown(t, 2203, "reads the owner's wages") {
+		return
+	}
+	c, employer := ledgertest.New(t), fixture.Key("employer")
+	ada, _ := c.Open(0, fixture.Key("ada"))
+	_, office := c.Open(1000_00, employer)
+	c.Order(p.Action{Kind: p.AddDevice, Account: ada, Key: fixture.Public("stall"), ReceiveOnly: true})
+	log := &fixture.Log{Coop: fixture.New("Test", 7), Device: office, Key: employer}
+	c.Confirm(log.Sync(1, 0, p.Request{Number: 1, Demand: p.Demand{Want: 500_00}}))
+	log.Add(p.Entry{To: ada, Amount: 412_50, Ref: "wages for week 3"})
+	equal(t, c.Confirm(log.Sync(1, 1, p.Request{})).Result.Code, p.OK)
+	if lines := fixture.Must(c.View(&p.Query{Kind: p.QueryStatement, Account: ada, Key: fixture.Public("stall"), Height: c.Height()})).Statement.Entries; len(lines) > 0 {
+		t.Errorf("the till reads the owner's wages of %s", lines[0].Amount)
+	}
 }

@@ -101,6 +101,20 @@ func (m Mover) refuseSecondBooks(ctx context.Context, progressed func()) error {
 	return nil
 }
 
+// CheckOrders is for a steward who is about to sign. Under version 2, it refuses books if others have come since they were drafted.
+func (m Mover) CheckOrders(ctx context.Context, orders Orders, progressed func()) error {
+	if orders[0].Action.Books == (protocol.Books{}) || !m.isUnderVersion2() {
+		return nil
+	}
+	for _, order := range orders {
+		if begun, err := m.isUsed(ctx, order.Action.Books.PartName(order.Action.First)); begun || err != nil || !m.isUnderVersion2() {
+			return err
+		}
+		progressed()
+	}
+	return m.refuseSecondBooks(ctx, progressed)
+}
+
 // openingLines yields the opening balances in the cooperative's statement, and those that went back, oldest first.
 func (m Mover) openingLines(ctx context.Context, progressed func()) iter.Seq2[protocol.Line, error] {
 	return func(yield func(protocol.Line, error) bool) {
@@ -156,6 +170,16 @@ func (m Mover) Undoing(ctx context.Context, progressed func()) (protocol.Action,
 	}
 	undo.Debts = undo.Debts[:min(len(undo.Debts), protocol.MaxDebts)] // The ledger refuses it if it needs more.
 	return undo, nil
+}
+
+// HasBrought reports whether the ledger is known to have carried out this very part of some books, with these keys.
+func (m Mover) HasBrought(ctx context.Context, part protocol.Action) bool {
+	if part.Books == (protocol.Books{}) {
+		return false
+	}
+	name, terms, _ := part.Identity()
+	done, err := m.usedFor(ctx, name)
+	return err == nil && done == terms
 }
 
 // IsUndone reports whether the stewards have undone the move of these very books.

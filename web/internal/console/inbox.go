@@ -155,6 +155,9 @@ func (s Steward) Approve(ctx context.Context, approval Approval) (_ None, err er
 
 // checkNames refuses orders for a name that has an account, unless the steward was shown that. A page may have been open for long.
 func (s Steward) checkNames(ctx context.Context, orders steward.Orders, shown []steward.Duplicate) error {
+	if err := (steward.Mover{Client: s.client, Key: s.key}).CheckOrders(ctx, orders, func() {}); err != nil {
+		return err
+	}
 	found, err := orders.NamesakesLeft(ctx, s.client, s.key, func() {})
 	for _, namesake := range found {
 		if !slices.Contains(shown, namesake) {
