@@ -38,7 +38,9 @@ func TestStewardsImportFindAndReportOnMembers(t *testing.T) {
 	w.says(w.text("account list STEWARD garcia JOSE"), "José García", "12.50", "Garcia, Jose", "never")
 
 	w.says(w.text("report STEWARD dormant --sort -limit --limit 1"), "2105 accounts", "=Mill", "There are more")
-	lines := strings.Split(w.text("report STEWARD dormant --sort -limit --csv"), "\n")
+	csv, err := w.command("report STEWARD dormant --sort -limit --csv").Output() // without the reminder of old rules
+	w.check(err)
+	lines := strings.Split(string(csv), "\n")
 	w.equal("lines", len(lines), 1+2105+1)
 	w.says(lines[0], "account,name,balance,limit,on_devices,last_used")
 	w.says(lines[1], ",'=Mill,0.00,900.00,0.00,")

@@ -43,6 +43,8 @@ const (
 	nameSetting
 	bookkeeperSetting
 	moveSetting
+	revivedKeySetting // see outranks
+	witnessSetting
 )
 
 // slowStart is how far a new chain's time may creep before it leaps to the clocks'. It creeps until its nodes have

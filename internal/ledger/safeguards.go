@@ -14,6 +14,7 @@ type safeguards struct {
 	view     *protocol.AccountView
 	lost     []protocol.DeviceID
 	recovery bool
+	firstKey bool // the present recovery key is the one that the loss revived
 	pause    bool
 }
 
@@ -29,13 +30,25 @@ func (l *Ledger) lostSafeguards(a *protocol.Action) (s safeguards, found bool) {
 		return decided.Epoch < l.markOf(lossSetting.of()).at.Epoch && decided.Time < view.Time
 	}
 	now := l.accounts.at(a.Account)
-	s = safeguards{view: view, recovery: view.Recovery != now.recovery && isLastWord(recoverySetting), pause: view.Paused && !now.paused && isLastWord(pauseSetting)}
+	s = safeguards{view: view, firstKey: isLastWord(recoverySetting), pause: view.Paused && !now.paused && isLastWord(pauseSetting)}
+	s.recovery = view.Recovery != now.recovery && (s.firstKey || l.outranks(view))
 	for _, d := range view.Devices {
 		if _, id := l.keyOf(a.Account, d.Key); d.Lost && id == d.Device {
 			s.lost = append(s.lost, id)
 		}
 	}
 	return s, s.recovery || s.pause || len(s.lost) > 0
+}
+
+// outranks reports whether a view is from later lost blocks than the witness that has restored the recovery key. That key
+// had then been replaced, so nothing that it has done since stands in the way. A key that the stewards have given does.
+//
+// A view from since the loss shows the revived key, or else is no older than that key's end.
+func (l *Ledger) outranks(view *protocol.AccountView) bool {
+	markOf := func(of setting) mark { return l.markOf(of.of(uint32(view.Account))) }
+	revived, loss := markOf(revivedKeySetting), l.markOf(lossSetting.of()).at
+	isLost := revived.at.Epoch >= loss.Epoch && view.Time < revived.at.Time && protocol.HashOf(view.Recovery[:]).ShortHash() != revived.terms
+	return isLost && view.Time > markOf(witnessSetting).at.Time && markOf(givenKeySetting).at.Epoch < loss.Epoch
 }
 
 // witnessOf returns the device that a key is in the action's witness, if it may show that. The ledger need not know
@@ -66,6 +79,10 @@ func (l *Ledger) restoreSafeguards(a allowedAction) protocol.Result {
 		l.mark(honourSetting.of(uint32(a.Account), uint32(id)))
 	}
 	if s.recovery {
+		if s.firstKey {
+			l.mark(revivedKeySetting.of(uint32(a.Account))).terms = protocol.HashOf(l.accounts.at(a.Account).recovery[:]).ShortHash()
+		}
+		l.mark(witnessSetting.of(uint32(a.Account))).at.Time = s.view.Time
 		l.replaceRecovery(a.Account, s.view.Recovery, false)
 		if l.mark(recoverySetting.of(uint32(a.Account))); s.view.Invited {
 			l.editAccount(a.Account).invitedUntil = l.now // The loss has voided every invitation.

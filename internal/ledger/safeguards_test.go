@@ -37,11 +37,13 @@ func TestAWitnessRestoresOnlyWhatALossHasUndone(t *testing.T) {
 	give(w, p.Action{Kind: p.ReplaceRecovery, Key: fixture.Public("stolen")})
 
 	lost := &world{TB: t, Ledger: w.Clone(), replica: w.replica.Clone(), now: w.now}
+	early := give(lost, p.Action{Kind: p.ReplaceRecovery, Key: fixture.Public("stolen too")})
 	give(lost, p.Action{Kind: p.Pause})
 	give(lost, p.Action{Kind: p.ReportLost, Device: thief.Device})
 	seen := give(lost, p.Action{Kind: p.ReplaceRecovery, Key: fixture.Public("new")})
 	invited := give(lost, p.Action{Kind: p.Invite, Key: fixture.Public("letter")})
 	equal(t, w.order(lossOf(nextCommittee())).Code, p.OK)
+	w.now = lost.now
 	revived := give(w, p.Action{Kind: p.ReportLost, Device: retired.Device})
 
 	namesake := *seen
@@ -64,6 +66,19 @@ func TestAWitnessRestoresOnlyWhatALossHasUndone(t *testing.T) {
 		give(w, p.Action{Kind: p.ReplaceRecovery, Key: fixture.Public("newer")})
 		equal(t, w.witness(seen, tablet.Key), p.OK)
 		equal(t, stands(), fmt.Sprint(true, true, fixture.Public("newer")))
+	}, func() { // The latest witness wins, whatever the key of an earlier one has done meanwhile.
+		equal(t, w.witness(early, thief.Key), p.OK)
+		between := w.view(ana.id)
+		equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ana.id, Key: fixture.Public("thief's")}, fixture.Key("stolen too")).Code, p.OK)
+		w.wait(1000)
+		w.restart()
+		equal(t, w.witness(seen, tablet.Key), p.OK)
+		for _, view := range []*p.AccountView{early, between, revived} {
+			equal(t, w.witness(view, tablet.Key), p.NotAllowed)
+		}
+		equal(t, stands(), fmt.Sprint(true, true, fixture.Public("new")))
+		give(w, p.Action{Kind: p.ReplaceRecovery, Key: fixture.Public("the stewards'")})
+		equal(t, w.witness(invited, tablet.Key), p.NotAllowed)
 	}, func() {
 		equal(t, w.witness(invited, tablet.Key), p.OK)
 		equal(t, w.accept(ana.id, "finder", fixture.Key("letter")), p.NotAllowed)

@@ -10,6 +10,8 @@ A member reported a phone stolen and replaced the recovery key. Those blocks wer
 
 **Fix.** Each update that a device reads is signed by f+1 nodes, and shows the account's recovery key, pause and lost devices. A device keeps one as a *witness*, and replaces it when those change. After a loss its sync sends the witness in the order `restore_safeguards`, of version 3, even if the ledger no longer knows the device. The ledger restores whatever is later than its own last decision.
 
+At first the first witness decided the key. A model that tested the fix showed that a stolen phone could then bring back a stolen key which the lost blocks had gone on to replace. Now the latest witness wins, though such a key works until that one comes.
+
 | Option | Why not |
 |---|---|
 | No new credit until each member confirms | Every member would be stopped, and a thief with the old key could confirm first. |
