@@ -56,6 +56,13 @@ func (d *Device) InvoiceAgain(ref string, due protocol.Amount, round int, made p
 	return get(d, func() (string, error) { return d.singleInvoice(ref, due, round, made) })
 }
 
+// IsLost reports whether the device knew, at its last operation, that it was reported lost or had retired.
+func (d *Device) IsLost() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.Life&lost != 0
+}
+
 func (d *Device) newRef() string {
 	var random [4]byte
 	rand.Read(random[:])

@@ -68,3 +68,14 @@ func TestAPayerIsToldWhetherANumberHasANameAFewTimesADay(t *testing.T) {
 	w.member("ben", "0", "laptop")
 	w.do("account check --device laptop %s Mill", mill)
 }
+
+func TestANameThatHasBeenCorrectedPassesNoCheckOnADeviceThatKnewIt(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("office", "100", "laptop")
+	bob := w.member("Ann", "0")
+	w.do("pay --device laptop %s 1", bob)
+	w.do("sync --device laptop")
+	w.do("account rename STEWARD %s Bob", bob)
+	w.do("sync --device laptop")
+	w.refused("name_differs", "pay --device laptop %s 4 --name Ann", bob)
+}

@@ -141,3 +141,11 @@ func TestABatchKeepsItsNameForGood(t *testing.T) {
 	w.play(step{"office", "syncs"})
 	require.Equal(t, []string{"30.00", "21.20"}, w.balances("ana", "ben"))
 }
+
+func TestABatchThatIsHandedOverSaysWhichRowCameBack(t *testing.T) {
+	w := newWorld(t)
+	office, _ := w.payroll()
+	b := fixture.Must(office.PayBatch(t.Context(), w.client(), "wages", []device.Bill{{To: w.accounts["ben"], Amount: 1}, {To: 99, Amount: 1}}))
+	office.HandOverBatch(t.Context(), w.client(), &b)
+	require.Equal(t, []protocol.Code{protocol.OK, device.Bounced}, []protocol.Code{b.Payments[0].Why, b.Payments[1].Why})
+}

@@ -17,6 +17,8 @@ type Issued struct {
 	Request  string `json:"request"` // empty if the device may ask for no more payments
 	Link     string `json:"link"`
 	Repeated bool   `json:"repeated,omitzero"` // an earlier call issued it
+	// Stopped says why the device can no longer hear of the bill's payments, if it cannot.
+	Stopped protocol.Code `json:"stopped,omitzero"`
 }
 
 // Issue makes a request, and follows it as a bill. The same id, unless that is empty, gives the same bill again, or else fails with device.NameUsed.
@@ -32,6 +34,9 @@ func (a Account) issue(id string, ask Asking) (Issued, error) {
 	b, err := a.Issued(id)
 	if b.Repeated = err == nil; protocol.CodeOf(err) == UnknownBill {
 		var r Request
+		if err := a.mayFollow(); err != nil {
+			return Issued{}, err
+		}
 		if r, err = a.Request(ask); err == nil {
 			b, err = a.oneBill(id, func(t *sales.Table) *sales.Issued { return t.Issue(id, r.Reference, r.Amount) })
 		}
@@ -44,10 +49,20 @@ func (a Account) issue(id string, ask Asking) (Issued, error) {
 	return b, err
 }
 
+// mayFollow refuses a device that knows that it is lost or retired. It may not read the statement, so it would never see a bill paid.
+func (a Account) mayFollow() error {
+	if a.Device.IsLost() {
+		return protocol.Errorf(protocol.Lost, "this device was reported lost or has retired, so it cannot hear that a bill is paid; make the bill on another device")
+	}
+	return nil
+}
+
 // Send follows as a bill a single request that the device has made.
 func (a Account) Send(r Request) (Issued, error) {
 	if sales.TillOf(r.Reference) != a.Device.Identity().Device {
 		return Issued{}, protocol.Errorf(device.BadInvoice, "only a single request of this device's can be sent as a bill")
+	} else if err := a.mayFollow(); err != nil {
+		return Issued{}, err
 	}
 	return a.oneBill(r.Reference, func(t *sales.Table) *sales.Issued { return t.Issue("", r.Reference, max(r.Amount, r.Whole)) })
 }
@@ -108,6 +123,9 @@ func (a Account) oneBill(id string, find func(*sales.Table) *sales.Issued) (b Is
 		return Issued{}, err
 	} else if b.Issued == nil {
 		return b, protocol.Errorf(UnknownBill, "this device has no bill %.100q; a bill is known only to the device that made it", id)
+	}
+	if b.Stopped = protocol.CodeOf(a.mayFollow()); b.Stopped != protocol.OK {
+		return b, nil
 	}
 	amount := b.Asked
 	if b.Due > 0 {

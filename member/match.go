@@ -12,10 +12,10 @@ import (
 const NameDiffers protocol.Code = "name_differs"
 
 // CheckPayee asks the committee whether an account has a name, and fails with NameDiffers if not. It needs signal, and
-// an account may ask only a few times a day, so it does not ask if the device already knows that they match.
+// an account may ask only a few times a day. A name that the device has kept is no answer, since the stewards may have corrected it.
 func (a Account) CheckPayee(ctx context.Context, c *client.Client, payee protocol.AccountID, name string) error {
 	name = strings.TrimSpace(name)
-	if err := protocol.CheckName(name, protocol.NewestRules); err != nil || protocol.NameMatches(a.NameOf(payee), name) {
+	if err := protocol.CheckName(name, protocol.NewestRules); err != nil {
 		return err
 	}
 	reader := c.ReaderOf(a.Device)

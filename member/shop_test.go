@@ -79,7 +79,7 @@ func (w *world) trade(p *phone, s step) (said []string, err error) {
 	} else if name := s.after("as"); name != "" {
 		w.requests[name] = member.Request{Text: bill.Link, Amount: bill.Due, Reference: bill.Ref}
 	}
-	return []string{string(bill.State), bill.Paid.String(), map[bool]string{true: "repeated"}[bill.Repeated]}, nil
+	return []string{string(bill.State), bill.Paid.String(), map[bool]string{true: "repeated"}[bill.Repeated], string(bill.Stopped)}, nil
 }
 
 // tell reads events as a shop does. Only when it asks for news does it pass over those whose ids it has had.
