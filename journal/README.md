@@ -21,6 +21,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Giving back](giving-back.md) | A device gives credit back only straight after a certified answer, and never as an entry of its log. An expired grant is renewed, not surrendered. |
 | [The ordered store](ordered-store.md) | A browser keeps a tree of encrypted pages, and a folder keeps a bbolt file. The wallet's screens only ask and show. |
 | [The table of sales](table-of-sales.md) | A device stores facts in one indexed table, and one pure function judges them. |
+| [Two copies of the table](two-copies-of-the-table.md) | A device keeps every page twice, with checksums, and salvages nothing. |
+| [One answer about a payment](one-answer-about-a-payment.md) | One function decides what a request may be paid, and one says what became of a payment. |
 | [A sync as one exchange](one-exchange.md) | The exchange plans requests and applies answers, and has no network or clock of its own. |
 | [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, and a bill's reference says what is due. A release ended with its claim window, which [lost payments](bugs/420-late-spend-never-paid.md). |
 | [Dues](dues.md) | Dues fall due as two running sums, and are collected at a sync or by a slow round. Closing is a suspension with no limit. |
@@ -98,6 +100,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 
 | Page | The choice |
 |---|---|
+| [Where an archive ends](where-an-archive-ends.md) | One place tells a torn write from damage, for every reader and writer. |
 | [Audits and exports](audit.md) | A block keeps the key of each sealed tail, and an export keeps the signed answers that it was made from. |
 | [Periods](periods.md) | An export starts from balances that the index keeps, and an audit from a month's last snapshot. |
 | [Walks and memory](walks.md) | A query that walks all accounts lets blocks in as it goes, and needs no copy. |
@@ -150,6 +153,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The review of the old ledger](review-of-the-old-ledger.md) | What a second reader found in snapshots, restoring and the audit of a period, and what held. |
 | [The review of the sync](review-of-the-sync.md) | What a second reader found in the long rests and the marks for liars, and what held. |
 | [The checks, commit by commit](checks-by-commit.md) | What ran on each commit before the first release, and what it found. |
+| [Weakened promises](weakened-promises.md) | Where the documents of release 2.0.0 had a caveat in place of a fix. |
+| [The limits, read again](limits-read-again.md) | What each argument that no fix is possible proves, and what it leaves out. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
 | [Earlier bugs](bugs.md) | What the tests found, how, and the fix. |
