@@ -24,6 +24,12 @@ Both copies are on one disk, or in one browser's database, so this is no backup.
 
 If both copies are put back together, the log shows that only when receipts, bills, requests, events or names were written in between. A webhook that was delivered in between is sent again, under its old ID.
 
+A model that read the change found three more limits, and reproduced none of them:
+
+- One page that is bad in both copies empties the whole table. A folder keeps the files aside, and a browser cannot.
+- If the two files are of different tables, `sales.twin` wins, even if it is the older. `sales.db` is kept aside.
+- A log of an earlier format that is put back repeats the upgrade, which erases the present copies.
+
 ## Cost
 
     go test ./member -run '^$' -bench ASaleInAFolder -benchtime 1000x
