@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -152,32 +153,45 @@ func TestALogThatIsOverTheBudgetIsOnlyDelayed(t *testing.T) {
 }
 
 // workloads/corners/long-logs.json has logs of up to 300,000 spends, and allows three minutes for them.
+// handOverEndlessLog syncs copies of an entry until the budget is used up.
+func (w *world) handOverEndlessLog(d *phone, entry p.Entry) (confirmed uint64, bytes int) {
+	entries := slices.Repeat([]p.Entry{entry}, p.MaxSegmentEntries)
+	d.sync(4000_00)
+	for head := d.Segment(1, 0).Prev; ; confirmed += p.MaxSegmentEntries {
+		sign := func(entries []p.Entry) (sync []byte, end p.Hash) {
+			segment := p.NewSegment(d.Device, confirmed+1, head, entries)
+			end = segment.HeadAt(segment.Last())
+			return p.SignSync(coop.Ledger, d.Key, segment, end, p.Request{}), end
+		}
+		sync, end := sign(entries)
+		if code := w.apply(sync).Code; code != p.OK {
+			equal(w, code, p.OverBudget)
+			return confirmed, bytes
+		}
+		head, bytes = end, bytes+len(sync)
+	}
+}
+
+func TestAVeryLongLogIsConfirmedAtOnceThoughItsNotesAreLong(t *testing.T) {
+	if knownbug.Shown(t, 2204, "payments were confirmed at once") {
+		return
+	}
+	w := newWorld(t)
+	ada, shop := w.open(20_000_00, 1), w.open(0, 0)
+	confirmed, _ := w.handOverEndlessLog(ada.phones[0], p.Entry{To: shop.id, Amount: 1, Extension: p.LongNote("wages for the third week, with ferry fares")})
+	require.Greater(t, confirmed, uint64(250_000), "payments were confirmed at once")
+}
+
 func TestAnAccountHasOneBudgetForVeryLongLogs(t *testing.T) {
 	w := newWorld(t)
 	ada, shop := w.open(20_000_00, 2), w.open(0, 0)
-	entries := slices.Repeat([]p.Entry{{To: shop.id, Amount: 1, Ref: "till-12345-eKq3x9TbwB7K/0.01"}}, p.MaxSegmentEntries)
-	handOver := func(d *phone) (confirmed uint64, bytes int) {
-		d.sync(4000_00)
-		for head := d.Segment(1, 0).Prev; ; confirmed += p.MaxSegmentEntries {
-			sign := func(entries []p.Entry) (sync []byte, end p.Hash) {
-				segment := p.NewSegment(d.Device, confirmed+1, head, entries)
-				end = segment.HeadAt(segment.Last())
-				return p.SignSync(coop.Ledger, d.Key, segment, end, p.Request{}), end
-			}
-			sync, end := sign(entries)
-			if code := w.apply(sync).Code; code != p.OK {
-				equal(t, code, p.OverBudget)
-				return confirmed, bytes
-			}
-			head, bytes = end, bytes+len(sync)
-		}
-	}
-	confirmed, bytes := handOver(ada.phones[0])
+	sale := p.Entry{To: shop.id, Amount: 1, Ref: "till-12345-eKq3x9TbwB7K/0.01"}
+	confirmed, bytes := w.handOverEndlessLog(ada.phones[0], sale)
 	require.Greater(t, confirmed, uint64(250_000))
 	require.Less(t, bytes, 10<<20)
 	equal(t, w.view(ada.id).Devices[0].Heavy, true)
 	w.restart()
-	_, bytes = handOver(ada.phones[1])
+	_, bytes = w.handOverEndlessLog(ada.phones[1], sale)
 	require.InDelta(t, 2<<20, bytes, 128<<10, "another device brings only its own budget")
 }
 
