@@ -55,14 +55,9 @@ func TestAPaidBillIsListedByTheFirstSyncThatCanPrint(t *testing.T) {
 	farm := w.member("farm", "100", "phone")
 	link := strings.TrimSpace(w.text("request --device till 9 --id hay --link"))
 	w.do("sync --device till --want 1")
-	w.do("pay --device phone %s", link)
-	w.do("pay --device till %s 50 --fetch", farm)
-	w.write("closed", "")
-	readOnly := fixture.Must(os.Open(w.path("closed")))
-	defer readOnly.Close()
-	mute := w.command("sync --device till --json")
-	mute.Stdout = readOnly
-	require.Error(t, mute.Run())
+	w.do("pay --device phone %s --timeout 1h", link)
+	w.do("pay --device till %s 50 --fetch --timeout 1h", farm)
+	w.failsToPrint("sync --device till --json")
 	w.says(w.text("sync --device till"), "Bill hay is paid: 9.00", "An earlier sync may have said so")
 	require.NotContains(t, w.text("sync --device till"), "hay")
 }
@@ -74,4 +69,27 @@ func TestLong_ALinkIsPaidWithNoSignal(t *testing.T) {
 	w.Stop()
 	paid := w.do("pay --device phone %s --timeout 1h", strings.TrimSpace(w.text("request --device till 9 --link")))
 	w.equal("what the seller takes", w.do("receive --device till %s", paid.Receipt).Amount, 9_00)
+}
+
+func TestLong_TheRetryOfALinksPaymentHasItConfirmed(t *testing.T) {
+	w := ownWorld(t, local.Spec{})
+	w.member("shop", "0", "till")
+	w.member("farm", "100", "phone", "laptop")
+	link := strings.TrimSpace(w.text("request --device till 1 --link"))
+	w.Stop()
+	w.refused("usage", "pay --device phone %s", link)
+	w.failsToPrint("pay --device phone " + link + " 1")
+	w.restart()
+	w.says(w.text("pay --device phone %s 1 --timeout 1h", link), "Nothing more was paid")
+	w.refused("already_paid", "pay --device laptop %s --timeout 1h", link)
+}
+
+func (w *world) failsToPrint(line string) {
+	w.Helper()
+	w.write("closed", "")
+	readOnly := fixture.Must(os.Open(w.path("closed")))
+	defer readOnly.Close()
+	mute := w.command(line)
+	mute.Stdout = readOnly
+	require.Error(w, mute.Run())
 }

@@ -155,16 +155,16 @@ func TestTheServicePaysManyAtOnceAndSaysWhatItPaid(t *testing.T) {
 	var atOnce sync.WaitGroup
 	for i := range statuses {
 		atOnce.Go(func() {
-			statuses[i] = s.try("POST /v1/payments", `{"id": "%d", "to": %q, "amount": 10000}`, i, farm).status
+			statuses[i] = s.insist("POST /v1/payments", `{"id": "%d", "to": %q, "amount": 10000}`, i, farm).status
 		})
 	}
 	atOnce.Wait()
 	require.Equal(t, slices.Repeat([]int{200}, len(statuses)), statuses[:])
 
 	link := strings.TrimSpace(w.text("request --device phone 9 --link"))
-	s.ask("POST /v1/payments", `{"id": "hay", "request": %q, "amount": 900}`, link+".")
-	w.refused("already_paid", "pay --device laptop %s", link)
-	w.equal("the farm's balance", w.balance("farm").Balance, 1209_00)
+	w.equal("the link's payment", s.insist("POST /v1/payments", `{"id": "hay", "request": %q, "amount": 900}`, link+".").status, 200)
+	w.eventually("all to be confirmed", func() bool { return w.balance("farm").Balance == 1209_00 })
+	w.refused("already_paid", "pay --device laptop %s --timeout 1h", link)
 
 	long := strings.Repeat("x", 100)
 	cut := s.ask("POST /v1/payments", `{"id": "fare", "request": "payto://tallyline/%s?message=%s", "amount": 1}`, farm, long).NoteCutTo

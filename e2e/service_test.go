@@ -112,6 +112,16 @@ func (s *service) try(call, format string, args ...any) (r served) {
 	return r
 }
 
+// insist makes a call again after status 503, as the manual says to, since a slow committee can cause that.
+func (s *service) insist(call, format string, args ...any) (r served) {
+	s.Helper()
+	s.eventually("an answer to "+call, func() bool {
+		r = s.try(call, format, args...)
+		return r.status != http.StatusServiceUnavailable
+	})
+	return r
+}
+
 func (s *service) conforms(place string, body []byte) {
 	s.Helper()
 	s.mu.Lock()

@@ -43,7 +43,7 @@ func TestAMemberIsToldThatStandingOrdersEndWithTheirDeviceAndWhatIsPaidAlready(t
 	w := sharedWorld(t)
 	w.member("shop", "100", "till", "laptop")
 	mill := w.member("mill", "0")
-	w.do("pay --device till %s 6 --fetch", mill)
+	w.do("pay --device till %s 6 --fetch --timeout 1h", mill)
 	w.says(w.text("standing add --device till --every month --id barn %s 6 --json", mill), "paid_lately")
 	w.says(w.text("device retire --device till"), `Its standing order "barn" has ended`)
 	w.says(w.text("device add CHARTER --recovery shop.key --device new --replace all"), "standing orders")

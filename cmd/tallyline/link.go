@@ -19,6 +19,14 @@ func (p *payer) askAbout(d *device.Device, request *member.Draft) {
 	}
 }
 
+// handOver has a link's payment confirmed, if there is signal.
+func (p *payer) handOver(d *device.Device, saved *device.Paid) (err error) {
+	paid := member.Paid{Paid: *saved}
+	p.ifSignal(d, func(ctx context.Context, c *client.Client) { err = member.Account{Device: d}.HandOver(ctx, c, &paid) })
+	*saved = paid.Paid
+	return err
+}
+
 // ifSignal runs a job that a payment can do without. It ends that as soon as no node can be reached.
 func (p *payer) ifSignal(d *device.Device, job func(context.Context, *client.Client)) {
 	transport := dial.New(dial.Options{})

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -64,7 +63,7 @@ ref. It pays them all or none, and only once under its --id.`,
 		if err != nil {
 			return nil, err
 		}
-		if payer.payee = request.Payee; request.NoteCut && *ref == "" {
+		if payer.payee, payer.link = request.Payee, request.Afar; request.NoteCut && *ref == "" {
 			payer.noteCutTo = request.Note
 		}
 		asked := request
@@ -74,11 +73,11 @@ ref. It pays them all or none, and only once under its --id.`,
 		}
 		what := []any{asked.To, asked.Amount, asked.Ref, asked.Note, asked.Till, *ref}
 		return payer.pay(d, what, args[1:], func() (bill member.Draft, err error) {
-			bill = request
 			if err := payer.checkPayee(d, request.To); err != nil {
 				return bill, err
 			}
 			payer.askAbout(d, &request)
+			bill = request
 			if bill.Amount, err = amountToPay(request, args, *part); err != nil {
 				return bill, err
 			}
@@ -167,6 +166,7 @@ type payer struct {
 	noteCutTo string // what the payment has of the request's note, if that is not all
 	id        string
 	fetch     bool
+	link      bool // the request came as one
 	answered  bool // the committee has just answered about a link
 	timeout   cli.Duration
 }
@@ -206,6 +206,9 @@ func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() 
 	}
 	return once(p.cmd, what, func(name device.Name) (cli.Result, error) {
 		saved, found, err := d.PaidAs(name)
+		if found && err == nil && p.link { // the command may have been killed before it did this
+			err = p.handOver(d, &saved)
+		}
 		if found && err != nil {
 			err = verdict{err}
 		} else if !found && err == nil {
@@ -232,7 +235,7 @@ func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Dr
 		return saved.Fetched, err
 	})
 	if err == nil && p.answered && !p.fetch { // Pay had no client with which to do this
-		p.ifSignal(d, func(ctx context.Context, c *client.Client) { err = own.HandOver(ctx, c, &saved) })
+		err = p.handOver(d, &saved.Paid)
 	}
 	if err != nil && saved.ID != "" {
 		err = verdict{err}

@@ -12,4 +12,4 @@ Found by: [the review of what businesses use](../review-of-business.md), and the
 
 **Cost.** Paying a link waits for one confirmation. With no signal, a link that is in doubt needs its amount typed, and gets status 503 from the service. Two devices that pay in the same moment still both pay, and the bill shows its `excess`.
 
-**Tests.** `TestALinkIsAskedAboutAsItIsPaidAndItsPaymentIsConfirmedAtOnce`, `TestALinksPaymentThatIsKilledAnywhereIsConfirmedOnceByItsRetry`, `TestTheServicePaysManyAtOnceAndSaysWhatItPaid`, `TestLong_ALinkThatWasOpenedWithSignalIsNotPaidWithoutAWarningOnceSignalHasGone`, and the transcripts about links in `member/testdata/bills.txt`.
+**Tests.** `TestALinkIsAskedAboutAsItIsPaidAndItsPaymentIsConfirmedAtOnce`, `TestALinksPaymentThatIsKilledAnywhereIsConfirmedOnceByItsRetry`, `TestTheServicePaysManyAtOnceAndSaysWhatItPaid`, `TestLong_TheRetryOfALinksPaymentHasItConfirmed`, `TestLong_ALinkThatWasOpenedWithSignalIsNotPaidWithoutAWarningOnceSignalHasGone`, and the transcripts about links in `member/testdata/bills.txt`.

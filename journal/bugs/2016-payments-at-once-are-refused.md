@@ -8,7 +8,7 @@ Found by: a model that tested the clients.
 
 **Cause.** Each fetched its credit once and tried once more, by when another had spent that credit. Batches and standing orders had copies of the same steps.
 
-**Fix.** All three use `Client.WithCredit`, which fetches again until the committee refuses or does not answer. One client's fetches take turns, and waiting in a queue that moves does not count as a lack of signal.
+**Fix.** All three use `Client.WithCredit`, which fetches again until the committee refuses or does not answer. One client's fetches take turns, and waiting in a queue that moves does not count as a lack of signal. On a starved machine the service still gave 409 when the committee was silent for six seconds. That is no refusal, so it now has status 503.
 
 **Cost.** Payments that do not fit take one confirmation each, in turn.
 

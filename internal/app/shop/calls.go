@@ -186,6 +186,9 @@ func (s *Service) save(c *call, id string, draft member.Draft) (any, error) {
 	defer cancel()
 	draft.Wanted = c.Context()
 	saved, err := s.own.Pay(ctx, s.Client, device.Name{Text: id}, draft)
+	if client.DoesNotFit(err) && !saved.Fetched {
+		return nil, unanswered{err}
+	}
 	answer := paid{Paid: saved.Paid, Payment: saved.ID}
 	if draft.NoteCut {
 		answer.NoteCutTo = &draft.Note

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -34,6 +35,11 @@ var statuses = map[protocol.Code]int{
 	Unauthorized: 401, NotFound: 404, member.UnknownBill: 404, WrongMethod: 405,
 	"failed": 500, ordered.MaybeSaved: 500, device.CorruptLog: 500, protocol.Unavailable: 503,
 }
+
+// unanswered is a payment that did not fit, and whose credit the committee has neither given nor refused. The same call may yet succeed.
+type unanswered struct{ error }
+
+func (u unanswered) Unwrap() error { return u.error }
 
 // A call is one request.
 type call struct {
@@ -120,6 +126,9 @@ func answer(w http.ResponseWriter, result any, err error) (sent bool) {
 	status, kind := http.StatusOK, "image/png"
 	if code := protocol.CodeOf(err); err != nil {
 		status, result = cmp.Or(statuses[code], http.StatusConflict), protocol.Error{Code: code, Message: err.Error()}
+	}
+	if errors.As(err, new(unanswered)) {
+		status = http.StatusServiceUnavailable
 	}
 	body, isPicture := result.(pngFile)
 	if !isPicture {
