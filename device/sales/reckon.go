@@ -98,11 +98,11 @@ func (b *Issued) sortRefunds(known map[string]Transfer) {
 	}
 }
 
-// giveBack takes the largest refunds that fit in a bill's excess to be refunds of that.
+// giveBack takes the largest refunds of whole payments that fit in a bill's excess to be refunds of that.
 func (b *Issued) giveBack(excess protocol.Amount) {
 	var refunded []*Transfer
 	for i, p := range b.Payments {
-		if p.good() && p.late() > 0 {
+		if p.good() && p.late() > 0 && p.Refunded == p.Amount {
 			refunded = append(refunded, &b.Payments[i])
 		}
 	}
@@ -139,7 +139,7 @@ func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
 		refunded[spendName(r.Refund)] += r.Amount
 		then := Issued{Asked: b.Asked}
 		for _, p := range b.Payments {
-			if was, had := known[p.spend()]; had || p.line != (Line{}) && p.line.Stamp.Height <= r.Line.Stamp.Height {
+			if was, had := known[p.spend()]; had || p.confirmedBefore(r) {
 				p.Refunded = min(p.Refunded, max(was.Refunded, refunded[p.spend()]))
 				then.Payments, known[p.spend()] = append(then.Payments, p), Transfer{ID: p.ID, Refunded: was.Refunded}
 			}
@@ -152,6 +152,11 @@ func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
 			b.Payments[i].early = known[p.spend()].early
 		}
 	}
+}
+
+// confirmedBefore goes by when a refund was made too, since it may have been confirmed much later.
+func (p Transfer) confirmedBefore(refund *Sale) bool {
+	return p.line != Line{} && p.line.Stamp.Height <= refund.Line.Stamp.Height && p.line.At.Std().Unix() < refund.Time
 }
 
 // covered reports whether the bill is paid, if the payments that are pending turn out to be good.

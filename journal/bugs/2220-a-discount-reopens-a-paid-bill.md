@@ -1,4 +1,4 @@
-Status: fixed
+Status: open
 
 Found by: a model that tested the clients.
 
@@ -8,7 +8,9 @@ Found by: a model that tested the clients.
 
 **Cause.** The till judged a refund by the payments that it had heard of by then.
 
-**Fix.** It replays other devices' refunds in the ledger's order.
+**Fix.** It replays other devices' refunds in the ledger's order, and counts as earlier only the payments that were confirmed before a refund was made. A first try went by the refund's confirmation alone, and so confirmed a bill whose main part had been paid back with no signal.
+
+**Left.** A refund's date is in whole seconds, and may be up to 29 s early. A discount that is given so soon after the last part still leaves the bill `partial`.
 
 **Cost.** A bill in parts looks up its refunds twice.
 

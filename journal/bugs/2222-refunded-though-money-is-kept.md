@@ -8,7 +8,7 @@ Found by: a model that tested the clients.
 
 **Cause.** The refund of the excess counted towards paying the bill back.
 
-**Fix.** When a refund comes, the largest refunds that fit in the excess are taken to be refunds of that. A first try did so at every change, which turned an old discount into one as soon as a second payment came.
+**Fix.** When a refund comes, the largest refunds of whole payments that fit in the excess are taken to be refunds of that. A first try did so at every change, which turned an old discount into one as soon as a second payment came.
 
 **Cost.** None was seen.
 
