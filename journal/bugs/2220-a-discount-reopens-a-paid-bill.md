@@ -14,4 +14,4 @@ Found by: a model that tested the clients.
 
 **Cost.** A bill in parts looks up its refunds twice.
 
-**Tests.** The transcripts "A discount opens no bill, though a till hears of it together with the parts" and "But a part that was paid back before the rest came must be paid again".
+**Tests.** `TestADiscountJustAfterTheLastPartOpensNoBill` shows what is left. The transcripts "A discount opens no bill, though a till hears of it together with the parts" and "But a part that was paid back before the rest came must be paid again".
