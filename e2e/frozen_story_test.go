@@ -252,8 +252,8 @@ func (h *history) advances(shop p.AccountID) {
 // moveIn undoes half a move, and then brings two balances in two parts, the credit first.
 func (h *history) moveIn() {
 	members := []p.Opening{{Name: "Uper Farm", MemberNo: "1", Balance: 5_00}, {Name: "Lower Farm", MemberNo: "2", Limit: 9_00, Balance: -5_00}}
-	h.order(p.OK, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members, ""), First: 1, Openings: members[1:]})
-	h.order(p.OK, p.Action{Kind: p.UndoMove})
+	lower := h.order(p.OK, p.Action{Kind: p.MoveIn, Books: p.BooksOf(members, ""), First: 1, Openings: members[1:]}).Account
+	h.order(p.OK, p.Action{Kind: p.UndoMove, Debts: []p.Debt{{Account: lower, Amount: 5_00}}})
 	books := p.BooksOf(members, "second try")
 	upper := h.order(p.OK, p.Action{Kind: p.MoveInMore, Books: books, Openings: members[:1]}).Account
 	h.order(p.Unbalanced, p.Action{Kind: p.MoveInMore, Books: books, First: 1, Openings: members[:1]})
@@ -263,6 +263,7 @@ func (h *history) moveIn() {
 
 // vacantNumbers has an accepted loss skip numbers, and gives an account and a device theirs back.
 func (h *history) vacantNumbers() {
+	robbed := h.order(p.OK, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "robbed", Recovery: fixture.Public("stolen")}}})
 	last := h.open(100_00, 1)
 	standing := &p.Standing{Account: last.id + 1, Device: last.phones[0].Device + 1, Key: fixture.Public("lost phone")}
 	lost := p.Confirmation{Result: p.Result{Standing: standing}}
@@ -271,7 +272,6 @@ func (h *history) vacantNumbers() {
 		lost.Votes = append(lost.Votes, p.Vote{Node: i, Signature: lost.Outcome.Sign(h.Roster.Ledger, n.Key)})
 	}
 	last.phones[0].sync(p.OK, 50_00)
-	robbed := h.order(p.OK, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "robbed", Recovery: fixture.Public("stolen")}}})
 	asked := &p.Query{Kind: p.QueryUpdate}
 	told := p.Answer{Body: (&p.Update{Account: p.AccountView{Account: robbed.Account, Origin: robbed.Origin, Time: 1, Recovery: fixture.Public("new sheet")}}).Encode()}
 	for i, n := range h.Nodes[:h.Roster.Committee().F()+1] {
