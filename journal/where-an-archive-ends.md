@@ -8,7 +8,7 @@ Now `internal/store/archive/end.go` decides once, whenever an archive is opened.
 - A block is known to have been saved if the flag `INTACT`, a certificate or the new file `END` reaches it. `END` has the height at which the archive was last opened or closed. A bad record up to there is damage.
 - Above that, a bad record is a torn write if the archive has a flag, which follows every sync.
 - With no flag, it is torn if it has a sector of zeros, or if it ends the file and is not a whole record. Otherwise it is damage.
-- With neither a flag nor `END`, the tools report even a torn write as a lost end, since the folder may be a copy that was cut short. That concerns mirrors and backups of releases 1 and 2, until a newer build has written to them.
+- With neither a flag nor `END`, even a torn write counts as damage, since the folder may be a finished backup. That concerns mirrors and backups of releases 1 and 2, until a newer build has written to them.
 
 The sound blocks after damage count, and the damage is mended as in an older volume. Damage with no sound block after it is a lost end. The tools report that, and a node or a mirror sets it aside and fetches those blocks again.
 

@@ -72,10 +72,8 @@ func (r *Reader) findEnd(records []byte, first, saved uint64, noted bool) (heigh
 		}
 		size, after := badStretch(rest, next, e.saved)
 		// The flag follows every sync. END and the certificates lag, so without a flag the bytes themselves must tell.
-		if next > e.saved && (r.flagged || looksTorn(rest, size, disk.HeaderSize+len(records)-len(rest), next)) {
-			if !r.flagged && !noted { // This may be a copy of the folder that was cut short.
-				e.saved = next
-			}
+		// Without END either, this may be an older release's finished backup, so nothing counts as torn.
+		if next > e.saved && (r.flagged || noted && looksTorn(rest, size, disk.HeaderSize+len(records)-len(rest), next)) {
 			break
 		}
 		rest, next, e.saved = rest[size:], after, max(e.saved, next)

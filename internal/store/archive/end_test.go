@@ -128,3 +128,13 @@ func TestAnArchiveCanBeCutAboveItsDamage(t *testing.T) {
 	require.NoError(t, errors.Join(CutAfter(mem, folder, 4), inspect(mem, folder)))
 	require.EqualValues(t, 4, open(t, mem).Height())
 }
+
+func TestABackupOfRelease2KeepsTheBlocksAfterAZeroedSector(t *testing.T) {
+	mem := harmed(t, endings["closed"], func(volume []byte) []byte {
+		volume = blockAt(7).appendTo(Record{Height: 6, Data: bytes.Repeat([]byte("x"), 3*sectorSize)}.appendTo(volume))
+		clear(volume[sectorSize:][:sectorSize])
+		return volume
+	})
+	require.NoError(t, mem.Remove(folder+"/END"))
+	require.Equal(t, uint64(7), open(t, mem).Height())
+}
