@@ -71,6 +71,7 @@ type Device struct {
 
 	mu         sync.Mutex
 	unreadable error // why the storage's records could not be loaded
+	unwritable error // why a write has failed in this turn at the storage
 	damage     int   // see ListUnreadable
 	nested     bool  // it works within Together, which saves all at the end
 	state
@@ -138,7 +139,7 @@ func (d *Device) do(operation func() error) error {
 		return err
 	}
 	defer d.storage.Unlock()
-	if changed {
+	if d.unwritable = nil; changed {
 		d.reload(records)
 	}
 	if d.unreadable != nil {

@@ -131,7 +131,7 @@ func (d *Device) save() error {
 	if d.stored += len(d.unsaved); d.old == nil && (d.stored > 2*live || slowToOpen) {
 		return d.compact()
 	}
-	err := d.storage.Append(d.unsaved)
+	err := d.store(d.storage.Append, d.unsaved)
 	// The buffer is kept only while it is the size of a spend: a process may hold a million devices.
 	if d.unsaved = d.unsaved[:0]; cap(d.unsaved) > 64 {
 		d.unsaved = nil
@@ -143,7 +143,15 @@ func (d *Device) save() error {
 func (d *Device) compact() error {
 	record := d.whole()
 	d.stored, d.rewritten = len(record), d.log.end.Seq
-	return d.storage.Replace(record)
+	return d.store(d.storage.Replace, record)
+}
+
+// store writes nothing more in a turn once a write has failed. The device does not know what the storage holds until it has read it again.
+func (d *Device) store(write func(record []byte) error, record []byte) error {
+	if d.unwritable == nil {
+		d.unwritable = write(record)
+	}
+	return d.unwritable
 }
 
 // Leave calls move, in the device's turn at its storage, with the one record that it is to have in another.

@@ -15,7 +15,7 @@ import "ferrowmere.coop/tallyline/device/ordered"
 //   - Between Lock and Unlock, no other handle reads or writes.
 //
 // A device holds the lock for one local operation, never across the network.
-// It does not use one handle from two goroutines at once.
+// It does not use one handle from two goroutines at once, and after a failed write it writes nothing until the next Lock.
 type Storage interface {
 	// Lock waits for exclusive use of the list. The first time, and whenever
 	// the list is not as this handle left it, changed is true and records is

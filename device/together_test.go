@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -91,4 +92,32 @@ func TestATurnWhoseTableMayHaveBeenSavedCallsNoNewReceiptARepeat(t *testing.T) {
 	var err error
 	shop.Together(func(d *Device) { _, err = d.Receive(receipt) })
 	fixture.WantCode(t, err, ordered.MaybeSaved)
+}
+
+// A hiccuping disk refuses its first write, and counts those that follow.
+type hiccuping struct {
+	Home
+	writes int
+}
+
+func (h *hiccuping) Append(record []byte) error  { return h.write(h.Home.Append, record) }
+func (h *hiccuping) Replace(record []byte) error { return h.write(h.Home.Replace, record) }
+
+func (h *hiccuping) write(write func([]byte) error, record []byte) error {
+	if h.writes++; h.writes == 1 {
+		return errDisk
+	}
+	return write(record)
+}
+
+func TestAfterAFailedWriteADeviceWritesNothingMoreInThatTurn(t *testing.T) {
+	_, payer, _ := newPair(t)
+	disk := &hiccuping{Home: payer.memory}
+	payer.storage = disk
+	err := payer.do(func() error {
+		payer.noteCore()
+		return payer.keep(nil, func(*sales.Table) {})
+	})
+	require.ErrorIs(t, err, errDisk)
+	require.Equal(t, 1, disk.writes)
 }

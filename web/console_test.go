@@ -446,7 +446,7 @@ func TestLong_StewardsChangeTheBylawsInTheConsole(t *testing.T) {
 	d.Press("Nodes")
 	d.See("Build", "Supports rules")
 	d.Press("Bylaws")
-	d.See("Version 2 of the rules")
+	d.See(fmt.Sprintf("Version %d of the rules", protocol.NewestRules))
 	d.Inspect("console-bylaws")
 	d.Press("Replace the secret")
 	d.carryOut("Have receipts opened by the secret")

@@ -13,12 +13,14 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -151,7 +153,10 @@ func (s *Storage) leftovers() error {
 
 // Append implements device.Storage.
 func (s *Storage) Append(record []byte) error {
-	if s.seen == (marker{}) {
+	if s.seen == (marker{}) { // there is no log yet, or a write has failed
+		if names, err := s.disk.Names(); err != nil || slices.Contains(names, logName) {
+			return cmp.Or(err, errors.New("the device's log must be read again before it is written"))
+		}
 		return s.Replace(record)
 	}
 	end, framed := s.seen.length, frame(record)

@@ -230,3 +230,14 @@ func TestAFolderThatHasLostItsLogIsDamagedAndNotEmpty(t *testing.T) {
 		require.Equal(t, device.CorruptLog, protocol.CodeOf(err), name)
 	}
 }
+
+func TestAnAppendAfterAFailedOneNeverReplacesTheLog(t *testing.T) {
+	d := newFakeDisk()
+	s := d.open()
+	require.NoError(t, s.Append([]byte("the key")))
+	d.changesLeft = 0
+	require.Error(t, s.Append([]byte("a payment")))
+	d.changesLeft = -1
+	require.Error(t, s.Append([]byte("a note")))
+	expectOneOf(t, d.open(), []string{"the key"})
+}

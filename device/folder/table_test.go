@@ -17,6 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/ordered/orderedtest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 func tableOn(d disk) ordered.Store { return ordered.Twin(newTableFiles(d)) }
@@ -205,4 +206,31 @@ func BenchmarkMakingACopyAgain(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestAnEarlierTablesTwinDoesNotDisplaceTheTable(t *testing.T) {
+	if knownbug.Shown(t, 2246, "the earlier table has won") {
+		return
+	}
+	own, earlier := t.TempDir(), t.TempDir()
+	require.NoError(t, putRound(tableOn(osDisk(earlier)), 1))
+	require.NoError(t, putRound(tableOn(osDisk(own)), 2))
+	require.NoError(t, os.Rename(filepath.Join(earlier, TwinName), filepath.Join(own, TwinName)))
+	require.EqualValues(t, 2, roundIn(t, tableOn(osDisk(own))), "the earlier table has won")
+}
+
+func TestDamageToACommitThatOnlyOneCopyHasLosesNoEarlierRow(t *testing.T) {
+	if knownbug.Shown(t, 2245, "cannot be read") {
+		return
+	}
+	dir := t.TempDir()
+	table, twin := filepath.Join(dir, TableName), filepath.Join(dir, TwinName)
+	require.NoError(t, putRound(tableOn(osDisk(dir)), 1))
+	acknowledged := fixture.Must(os.ReadFile(twin))
+	require.NoError(t, putRound(tableOn(osDisk(dir)), 2))
+	damaged := fixture.Must(os.ReadFile(table))
+	damaged[bytes.Index(damaged, bytes.Repeat([]byte{2}, 3000))]++
+	require.NoError(t, os.WriteFile(table, damaged, 0o600))
+	require.NoError(t, os.WriteFile(twin, acknowledged, 0o600))
+	require.EqualValues(t, 1, roundIn(t, tableOn(osDisk(dir))))
 }
