@@ -166,6 +166,20 @@ func TestTheFrozenTillIsUpgradedWholeWhereverThatIsCutOff(t *testing.T) {
 	}
 }
 
+func TestALogFromBeforeTheUpgradeErasesNoTable(t *testing.T) {
+	if knownbug.Shown(t, 2248, "has no bill") {
+		return
+	}
+	f := copyFrozenTill(t)
+	a, _ := f.open(math.MaxInt)
+	fixture.Must(a.Issue("hay", 1_00, ""))
+	require.NoError(t, os.WriteFile(filepath.Join(f.dir, "log"), fixture.Must(os.ReadFile("../testdata/frozen/till/folder/log")), 0o600))
+	a, _ = f.open(math.MaxInt)
+	if _, err := a.Issued("hay"); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestTheFrozenTillPaysThoughItHasNoRoomToBeUpgraded(t *testing.T) {
 	f := copyFrozenTill(t)
 	a, _ := f.open(0)

@@ -35,6 +35,11 @@ const (
 	lockName = "lock"
 )
 
+const (
+	stampName = "stamp"
+	stampText = "Do not delete or replace this file. The device knows by it that this folder is not a copy, and stops without it.\n"
+)
+
 // Storage is a device.Storage in a folder. Any number of processes may use the
 // same folder; the lock dies with the process that holds it.
 type Storage struct {

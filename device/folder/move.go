@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
@@ -49,7 +50,7 @@ func (s *Storage) move(fresh *Storage, config device.Config, files []string) err
 		return protocol.Errorf(device.NoDevice, "the device in %s has been moved; if that was cut off, repeat it with the same new folder", from)
 	}
 	traces, _ := fs.Glob(os.DirFS(from), "written-*")
-	for _, name := range slices.Concat(traces, []string{lockName, "stamp"}, files, []string{movedName, ""}) {
+	for _, name := range slices.Concat(traces, []string{lockName, stampName}, files, []string{movedName, ""}) {
 		_ = os.Remove(filepath.Join(from, name)) // what stays can do no harm
 	}
 	return nil
@@ -72,6 +73,9 @@ func (s *Storage) copyTo(fresh *Storage, config device.Config, files []string) e
 	} else if err := keyfile.MakeFolder(fresh.dir); err != nil {
 		return err
 	}
+	if err := fresh.put(stampName, strings.NewReader(stampText)); err != nil { // Stamp would make it, but cannot fail.
+		return s.notMoved(err)
+	}
 	return d.Leave(fresh, func(record []byte) error {
 		log, _ := encodeLog(record)
 		err := fresh.put(movedName, bytes.NewReader(log))
@@ -87,10 +91,14 @@ func (s *Storage) copyTo(fresh *Storage, config device.Config, files []string) e
 		}
 		err = errors.Join(err, osDisk(filepath.Dir(filepath.Clean(fresh.dir))).Sync(), s.put(movedName, bytes.NewReader(log)))
 		if err != nil {
-			return fmt.Errorf("nothing was moved, and the device still works in %s: %w", s.dir, err)
+			return s.notMoved(err)
 		}
 		return os.Remove(filepath.Join(s.dir, logName))
 	})
+}
+
+func (s *Storage) notMoved(cause error) error {
+	return fmt.Errorf("nothing was moved, and the device still works in %s: %w", s.dir, cause)
 }
 
 // put writes a file durably.

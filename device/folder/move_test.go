@@ -69,3 +69,25 @@ func TestAMoveThatIsCutOffLeavesAtMostOneFolderThatPaysAndCanBeRepeated(t *testi
 		require.Error(t, err, "a program that has the old folder open")
 	}
 }
+
+// A stamplessDisk cannot make a stamp.
+type stamplessDisk struct{ disk }
+
+func (d stamplessDisk) Create(name string) (file, error) {
+	if name == stampName {
+		return nil, errors.New("the disk has failed")
+	}
+	return d.disk.Create(name)
+}
+
+func TestAMoveThatCannotStampItsNewFolderMovesNothing(t *testing.T) {
+	c, key, from, to := ledgertest.New(t), ledgertest.NewKey(), t.TempDir(), t.TempDir()
+	account, id := c.Open(100, key)
+	config := device.Config{Roster: c.Founding, Now: c.Now}
+	fixture.Must(device.Create(Open(from), config, device.Identity{Key: key, Account: account, Device: id}))
+	fresh := Open(to)
+	fresh.disk = stamplessDisk{fresh.disk}
+	require.ErrorContains(t, Open(from).move(fresh, config, nil), "nothing was moved")
+	require.NoError(t, Move(from, to, config))
+	require.Zero(t, fixture.Must(fixture.Must(device.Open(Open(to), config)).Status()).Stopped)
+}

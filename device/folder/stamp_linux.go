@@ -10,11 +10,6 @@ import (
 )
 
 // The stamp has a file of its own, which is not empty, since people and cleaners delete empty files and locks.
-const (
-	stampName = "stamp"
-	stampText = "Do not delete or replace this file. The device knows by it that this folder is not a copy, and stops without it.\n"
-)
-
 // Stamp implements device.Stamped, with the time at which a file was made. No copy has the same, and
 // neither a change of owner or mode nor a move within the file system alters it.
 // A backup that is written over the folder leaves that time as it is, so it gets a stamp that no file has.

@@ -216,7 +216,9 @@ func TestAnEarlierTablesTwinDoesNotDisplaceTheTable(t *testing.T) {
 	require.NoError(t, putRound(tableOn(osDisk(earlier)), 1))
 	require.NoError(t, putRound(tableOn(osDisk(own)), 2))
 	require.NoError(t, os.Rename(filepath.Join(earlier, TwinName), filepath.Join(own, TwinName)))
-	require.EqualValues(t, 2, roundIn(t, tableOn(osDisk(own))), "the earlier table has won")
+	if roundIn(t, tableOn(osDisk(own))) != 2 {
+		t.Fatal("the earlier table has won")
+	}
 }
 
 func TestDamageToACommitThatOnlyOneCopyHasLosesNoEarlierRow(t *testing.T) {
@@ -232,5 +234,8 @@ func TestDamageToACommitThatOnlyOneCopyHasLosesNoEarlierRow(t *testing.T) {
 	damaged[bytes.Index(damaged, bytes.Repeat([]byte{2}, 3000))]++
 	require.NoError(t, os.WriteFile(table, damaged, 0o600))
 	require.NoError(t, os.WriteFile(twin, acknowledged, 0o600))
+	if err := tableOn(osDisk(dir)).View(func(ordered.Reader) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
 	require.EqualValues(t, 1, roundIn(t, tableOn(osDisk(dir))))
 }

@@ -179,7 +179,9 @@ func TestAVeryLongLogIsConfirmedAtOnceThoughItsNotesAreLong(t *testing.T) {
 	w := newWorld(t)
 	ada, shop := w.open(20_000_00, 1), w.open(0, 0)
 	confirmed, _ := w.handOverEndlessLog(ada.phones[0], p.Entry{To: shop.id, Amount: 1, Extension: p.LongNote("wages for the third week, with ferry fares")})
-	require.Greater(t, confirmed, uint64(250_000), "payments were confirmed at once")
+	if confirmed <= 250_000 {
+		t.Fatalf("only %d payments were confirmed at once", confirmed)
+	}
 }
 
 func TestAnAccountHasOneBudgetForVeryLongLogs(t *testing.T) {

@@ -14,3 +14,5 @@ Nobody has shown that a node much beyond 600 ms rejoins a busy committee.
 
 **The jam.** Devices now back off in a jam: see `TestWhileTheDoorsAreJammedADeviceCallsAboutOnceAMinute` and `TestTwoLiarsCannotPassForAJam`.
 If two nodes are silent meanwhile, a payee can still take over two minutes to hear of its receipts.
+
+`TestLong_HonestCommandsAreSequencedWhateverTwoLiarsDo/propose_empty_blocks` also failed once, at f98d970a, under the race detector with a load near 300 on 32 cores. After a minute, five nodes were at height 2 and two at height 1. Its eight siblings took 78 to 115 s for 15 commands, so it may only have been slow.
