@@ -1,0 +1,11 @@
+Status: open
+
+Found by: the simulation.
+
+# 2074: seed 4430263 halts
+
+At d2daf9ed, a change of committee on a slow network ran out of time. [1540](1540-newcomers-dial-at-every-step.md) fixed that.
+
+A seed gives another run once the code changes, and this one now fails in another way. After partitions and power cuts, a recovery with a rival order does not finish. The two liars are in epoch 1, and the five honest nodes stay frozen in epoch 0. The cause has not been looked for.
+
+**Test.** `make sim FIRST=4430263 SEEDS=1` shows it, on the commit that added this page. It has no test that is marked as expected to fail.
