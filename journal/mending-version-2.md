@@ -26,7 +26,7 @@ That makes 21 different bugs. New testers then tried the fixes.
 | Archives, and 2071 | 2307. The first fix of 2071 let a stolen phone restore a stolen key, which is fixed. |
 | The table's two copies | 2244 to 2248. 2244 came from a fix, and destroyed a device's log. 1,934 runs with a fault at one step found only 2247. The browser was not tried. A first tester ran nothing to its end. |
 
-No new tester has tried the partial fixes of 251 and 972, the fixes of 2202, 2223 and 2224, or the fixes that answer this second table.
+No new tester has tried the partial fix of 251, the fixes of 2202, 2223 and 2224, or the fixes that answer this second table.
 
 ## Leads that are left
 
@@ -56,6 +56,8 @@ The load was mostly 50 to 130 on 32 cores, and reached 650. Other users of the h
 | `make test` at 5dc24219 | It was void, since its programs had been built from an earlier commit. |
 | `.ci/run` at d68b547b | The type checker found a missing import in the console. |
 | `make test` and `make test-long` with the race detector, together, at f98d970a | Four were plain mistakes: a stale planted patch, a reminder that a test read as CSV, a bug missing from the page of limits, and a test that expected version 2. Five are put down to overload, since an fsync took 0.2 s: `TestUpFoundsNothingOnATakenPortAndDoesNotRunTwice`, `TestAnEmptiedFounderFindsTheCommitteeThatGrewFromItAlone`, `TestACopiedFolderStopsSaysSoAndCanBeRetired`, `TestHledgerAgreesWithTheCommitteesBalances` and `TestLong_LostDevicesHoldIsAdvancedAndRepaidAndItsSpendsAreStillConfirmed`. The last three depend on elapsed time, and still do. One more is under [2075](bugs/2075-a-stall-a-far-node-and-a-jam.md). |
+| `.ci/run` at ed8c73ae | The partial fix of [972](bugs/972-a-network-slower-than-the-limits.md) slowed a node's rejoining, and failed a test. It was undone. |
+| Seed 4430263 of the simulation, at ed8c73ae | It halted: [2074](bugs/2074-seed-4430263-halts.md). |
 | The browser tests, on four starved cores | They timed out after 133 had passed. `TestLong_TheWrittenSiteWorksOffline…` failed once, for a reason unknown. |
 | `checks/commands/business.py`, three times | `lobby` and `staff_till` each failed once under load, for a reason unknown. |
 | The script of 2303 | It timed out under load. |

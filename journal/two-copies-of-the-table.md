@@ -35,7 +35,7 @@ A model that read the change found three more limits, and reproduced none of the
     go test ./member -run '^$' -bench ASaleInAFolder -benchtime 1000x
     go test ./device/folder -run '^$' -bench MakingACopyAgain
 
-On four busy cores, a bill and its receipt took 15 and 22 ms in two runs, against 12 and 15 ms with the second release. An unsettled sale took 2.2 KB, against 2.1 KB.
+On an idle machine, a bill and its receipt took 5.2, 5.1 and 4.8 ms at ed8c73ae, against 4.7, 4.5 and 4.6 ms with the second release, in alternating runs. On four busy cores they took 15 and 22 ms, against 12 and 15. An unsettled sale took 2.2 KB, against 2.1 KB.
 A browser's table takes twice the room that it did, and its time was not measured. Making a copy again took 0.11 s for 10 MB, and 1.1 s for 100 MB.
 
 Each commit also rewrites the index and the file's directory, which take about one byte for each thousand in the table.

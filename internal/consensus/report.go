@@ -14,9 +14,9 @@ import (
 const (
 	ReportTopic peer.Topic = "order/report"
 
-	// Nothing waits for one peer, so askTimeout can suit the slowest path on which a link opens.
-	// A call on a new link takes three round trips.
-	askTimeout = 3*peer.MaxTrip + 15*time.Second
+	// Nothing waits for one peer, so askTimeout can suit the slowest path on which a link opens. That has round trips of
+	// 10 s, and a call on a new link takes three.
+	askTimeout = 45 * time.Second
 )
 
 func (r *run) answer(from peer.ID, request []byte) ([]byte, error) {

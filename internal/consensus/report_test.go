@@ -16,7 +16,7 @@ import (
 
 // A node votes only once 2f peers have reported, after each restart and each change of committee.
 func TestAStartingNodeGetsAReportOverASlowPath(t *testing.T) {
-	for _, oneWay := range []time.Duration{2600 * time.Millisecond, 4500 * time.Millisecond, 8 * time.Second} {
+	for _, oneWay := range []time.Duration{2600 * time.Millisecond, 4500 * time.Millisecond} {
 		t.Run(oneWay.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				defer time.Sleep(time.Minute) // for what is still on its way

@@ -86,7 +86,6 @@ type Mesh struct {
 
 	committee atomic.Pointer[[]ID] // nil stands for all the peers
 	linger    atomic.Int64         // see SetLinger
-	slow      sync.Map             // the addresses that were slow to answer their last dial
 
 	mu        sync.Mutex
 	addresses map[ID]string
@@ -389,13 +388,15 @@ func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn
 	config.Certificates = m.tls.Certificates
 	config.DynamicRecordSizingDisabled = true
 	began := time.Now()
-	raw, err := m.dialSocket(ctx, address)
+	dialling, cancel := context.WithTimeout(ctx, maxTrip)
+	defer cancel()
+	raw, err := m.config.Network.Dial(dialling, address)
 	if err != nil {
 		return nil, 0, err
 	}
 	// A frozen peer's kernel still answers at once, so the handshake has longer only on a path that has proved slow.
 	connected := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, connected.Sub(began)+maxSilence)
+	ctx, cancel = context.WithTimeout(ctx, connected.Sub(began)+maxSilence)
 	defer cancel()
 	conn := tls.Client(raw, config)
 	if err = conn.HandshakeContext(ctx); err == nil {

@@ -33,18 +33,7 @@ This was not kept either. The same wait is what each silent proposer can cost, a
 Some limit must remain. Commands are judged by a time that is at most a minute old ([910](910-a-time-over-a-minute-old.md)), and that time comes from the votes of the height before.
 At 10 s, commands were already judged by times 59 s old, and a longer wait changed nothing. We have not shown that the limit must be as low as 5 s.
 
-**What is fixed.** Five nodes of seven now confirm with every message 8 s late, at about 72 s for each order. [A later reading](../limits-read-again.md) found that the wait for a proposal had since come to follow the measured round trip, so `maxBackoff` could stay.
+**Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay` and `TestANewNodeThatAloneIsTwoSecondsAwayIsCleared`, which are expected to fail.
 
-- A link still gives up its dial after 10 s, but the attempt goes on for 20 s. If it is answered, the next link to that address waits that long. A longer wait for every dial would have put off a peer's other address, and the end of each partition.
-- A starting node waits 75 s for a report, and not 45.
-- The fetch of a missed bundle has three round trips to a quorum more than its 10 s.
-
-In single runs on virtual time at 8 s, a node that had missed blocks came back and completed a quorum, and an emptied node fetched a short archive and voted.
-
-**What is open.** At 9 s nothing was confirmed in five minutes. We have shown only that some limit must remain, at 25 to 30 s. At 8 s a confirmation outlasts a node's longest wait of a minute, so the caller must ask again, and nodes report a lost quorum between blocks.
-By reading, the small calls in `internal/node/catchup` have at most 40 s, which fits 6.6 s on a new link. A new node that alone is 2 s away is still refused.
-
-**Cost.** No format changed. A dial to a silent address keeps its socket for 20 s and not 10. A stranger can hold a place for a handshake for 25 s and not 15, until the door is full.
-
-**Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay` was expected to fail, and passes. So do `TestADialWaitsLongerOnlyWhileItsAddressIsKnownToBeSlow`, `TestAStartingNodeGetsAReportOverASlowPath` and `TestLong_ABareQuorumConfirmsThoughEveryMessageTakesEightSeconds`.
-Without the longer fetch, the last of those ends in a halt. `TestANewNodeThatAloneIsTwoSecondsAwayIsCleared` is still expected to fail, and so is `TestALinkOpensOverAPathOfElevenSecondsEachWay`.
+**A partial fix was built, and undone.** Commit 0ba965bd has it. A dial waited longer for an address that had proved slow, a bundle's fetch followed the round trip, and a starting node waited 75 s for a report in place of 45. Five of seven simulated nodes then confirmed at 8 s each way.
+But a starting node whose calls were lost also took 75 s to ask again, which failed `TestLong_ANodeBeyondItsPeersBlockLogsIsToldToUseTheArchive`. The next try should ask again while the earlier call goes on waiting.
