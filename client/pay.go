@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -53,6 +54,42 @@ func (c *Client) WithCredit(ctx, wanted context.Context, d *device.Device, amoun
 			return fetched, err
 		}
 	}
+}
+
+// IfSignal runs a job that a payment can do without, and ends its context as soon as no node can be reached.
+func (c *Client) IfSignal(ctx context.Context, job func(context.Context, *Client) error) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	options := c.options
+	options.Waiting = func(trouble Trouble) {
+		if c.options.Waiting(trouble); trouble == Unreachable {
+			giveUp()
+		}
+	}
+	own := New(c.Roster(), c.transport, options)
+	c.mu.Lock()
+	own.served, own.shunned = c.served, maps.Clone(c.shunned)
+	c.mu.Unlock()
+	return job(ctx, own)
+}
+
+// Confirm hands over a device's log if there is signal, unless it is confirmed as far as an entry. It asks for no refill.
+// Calls take turns, so that payments which are made at once share a command.
+func (c *Client) Confirm(ctx context.Context, d *device.Device, seq uint64) error {
+	release, inTurn := c.fetching.take(ctx)
+	defer release()
+	if status, err := d.Status(); err != nil || status.Confirmed >= seq {
+		return err
+	} else if !inTurn {
+		return ctx.Err()
+	}
+	return c.IfSignal(ctx, func(ctx context.Context, own *Client) error {
+		_, _, err := own.exchange(ctx, d).handOver(d.Report)
+		if err == nil {
+			c.fetching.progress()
+		}
+		return err
+	})
 }
 
 // DoesNotFit reports whether a payment was refused for want of a grant that covers it.

@@ -39,6 +39,9 @@ func TestABillIsSentAsALinkOrAPictureAndListedUntilItIsPaid(t *testing.T) {
 	w.refused("unknown_bill", "bills --device till invoice-18")
 }
 
+// noSignal has a request paid as if no node were in reach.
+const noSignal = " --timeout 1ns"
+
 func TestTwoDevicesWithSignalPayALinkOnce(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")
@@ -47,6 +50,18 @@ func TestTwoDevicesWithSignalPayALinkOnce(t *testing.T) {
 	w.do("pay --device phone %s", link)
 	w.refused("already_paid", "pay --device laptop %s", link)
 	w.equal("the shop's balance", w.balance("shop").Balance, 9_00)
+}
+
+func TestTwoDevicesWithSignalPayARequestOnceInAnyForm(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "0", "till")
+	w.member("farm", "100", "phone", "laptop")
+	w.do("request --device till 1 --qr-file request.png")
+	for _, request := range []string{"request.png", w.do("request --device till 2 --id hay").Request, w.do("request --device till 4").Request + " --fetch"} {
+		w.do("pay --device phone %s --timeout 1m", request)
+		w.refused("already_paid", "pay --device laptop %s --timeout 1m", request)
+	}
+	w.equal("the shop's balance", w.balance("shop").Balance, 7_00)
 }
 
 func TestAPaidBillIsListedByTheFirstSyncThatCanPrint(t *testing.T) {

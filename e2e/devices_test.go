@@ -83,11 +83,11 @@ func TestAPaidBillIsNotOwedAgainWhenItsLastPartScrollsAway(t *testing.T) {
 	shop := w.member("shop", "0", "till")
 	w.member("farm", "100.00", "phone", "tablet")
 	open := w.do("request --device till").Request
-	said := w.text("receive --device till %s --request %s", w.do("pay --device phone %s 1.00", open).Receipt, open)
+	said := w.text("receive --device till %s --request %s", w.do("pay --device phone %s 1.00"+noSignal, open).Receipt, open)
 	w.equal("any amount is too much", strings.Contains(said, "too much"), false)
 
-	said = w.text("receive --device till %s", w.do("pay --device phone %s 2.00 --part", w.do("request --device till 3.00").Request).Receipt)
-	w.do("pay --device tablet %s", said[strings.Index(said, "payto:"):])
+	said = w.text("receive --device till %s", w.do("pay --device phone %s 2.00 --part"+noSignal, w.do("request --device till 3.00").Request).Receipt)
+	w.do("pay --device tablet %s"+noSignal, said[strings.Index(said, "payto:"):])
 	w.do("sync --device tablet") // the last part is confirmed first
 	for range 98 {
 		w.do("pay --device phone %s 0.01", shop)
@@ -113,17 +113,17 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	w.says(w.refused("usage", "pay --device tablet %s", regexp.MustCompile(`&at=\d+`).ReplaceAllString(request, "&at=1")).Message, "say how much")
 	w.refused("bad_amount", "pay --device tablet %s 60.00", request)
 	w.refused("bad_amount", "pay --device tablet %s 90.01 --part", request)
-	first := w.do("pay --device tablet %s 60.00 --part", request).Receipt
+	first := w.do("pay --device tablet %s 60.00 --part"+noSignal, request).Receipt
 	w.refused("bad_invoice", "receive --device till %s --request rubbish", first)
 	w.refused("usage", "receive --device till %s --request %s", first, w.do("request --device till 90.00 --standing").Request)
 	said := w.text("receive --device till %s --request %s", first, request)
 	w.says(said, "Paid so far: 60.00 of 90.00", "Still to pay: 30.00")
-	second := w.do("pay --device phone %s 10.00 --part", request).Receipt
+	second := w.do("pay --device phone %s 10.00 --part"+noSignal, request).Receipt
 	said = w.text("receive --device till %s --request %s", second, request)
 	rest := said[strings.Index(said, "payto:"):]
-	w.says(w.refused("already_paid", "pay --device phone %s", request).Message, "10.00 of this bill", "say how much")
+	w.says(w.refused("already_paid", "pay --device phone %s"+noSignal, request).Message, "10.00 of this bill", "say how much")
 	w.says(w.text("payments --device till")+w.text("payments --device phone"), ": 20.00.", ": 80.00.")
-	last := w.do("pay --device phone %s 20.00", rest).Receipt
+	last := w.do("pay --device phone %s 20.00"+noSignal, rest).Receipt
 	w.says(w.text("receive --device till %s --request %s", last, request), "90.00 of 90.00, in 3 parts")
 
 	w.write("tablet/sales.db", "{")

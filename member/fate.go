@@ -21,6 +21,10 @@ func (a Account) Fates(payments ...device.Payment) []device.Payment {
 // It reads no news, which the next sync must report.
 func (a Account) HandOver(ctx context.Context, c *client.Client, paid *Paid) error {
 	a.handOver(ctx, c, &paid.Remaining)
+	return a.problemOf(paid)
+}
+
+func (a Account) problemOf(paid *Paid) error {
 	return a.Fates(device.Payment{Seq: paid.Seq, Entry: protocol.Entry{To: paid.To, Amount: paid.Amount}})[0].Problem()
 }
 

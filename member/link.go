@@ -1,15 +1,11 @@
 package member
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"net/url"
-	"slices"
 	"strings"
 	"unicode"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
@@ -80,63 +76,4 @@ func walletIn(t *sales.Table) string {
 		return ""
 	}
 	return fmt.Sprintf(local+"/", port-1)
-}
-
-// Ask asks the committee whether any of the account's devices has paid a draft that came from afar, and reports whether it
-// answered. The draft's age then casts no doubt on it. Any other draft, and one that gets no answer, stays as Read made it.
-func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered bool) {
-	if d.asked = true; !d.Afar || a.fetchParts(ctx, c, d.Bill) != nil {
-		return false
-	}
-	undated := d.Bill
-	undated.Made = 0
-	unpaid, err := a.Device.Unpaid(undated)
-	if err == nil {
-		d.Unpaid, d.answered, d.unheard = unpaid, true, false
-	}
-	return err == nil
-}
-
-// askUnlessAsked leaves time for the payment, even if the committee is silent.
-func (a Account) askUnlessAsked(ctx context.Context, c *client.Client, d *Draft) {
-	if d.Afar && !d.asked {
-		ctx, cancel := client.Patiently(ctx, client.FetchTimeout)
-		defer cancel()
-		a.Ask(ctx, c, d)
-	}
-}
-
-// hasOtherPayers reports whether the account had another device that could pay when this one last read it, or may have had.
-// A link reaches them all at once, so even a new one may have been paid.
-func (a Account) hasOtherPayers() bool {
-	heard, err := a.Device.LastHeard()
-	self := a.Device.Identity().Device
-	return err != nil || heard.Account != nil && slices.ContainsFunc(heard.Account.Devices, func(d protocol.DeviceView) bool {
-		return d.Device != self && !d.ReceiveOnly && !d.Lost
-	})
-}
-
-// fetchParts reads what the table lacks of the statement since a bill was made, and keeps the payments of that bill.
-// It leaves the other lines to the next sync, which must report them.
-func (a Account) fetchParts(ctx context.Context, c *client.Client, bill device.Bill) error {
-	latest, err := c.Latest(ctx)
-	if err = cmp.Or(err, a.Device.Learn(c.Roster())); err != nil {
-		return err
-	}
-	known, err := a.Device.Statement()
-	made, span := protocol.Time(sales.BilledSince(bill.Ref)*1000), sales.Gap{Top: latest.Height}
-	if known.HasSince(made) {
-		span.Since = known.Top
-	}
-	for more := true; err == nil && more; {
-		var page sales.Page
-		if page, span.Cursor, err = c.Lines(ctx, a.Device, span); err != nil {
-			return err
-		} else if c.Roster().LossAcceptedSince(known.Epoch) {
-			return protocol.RolledBack.Err()
-		}
-		more = len(span.Cursor) > 0 && !slices.ContainsFunc(page.Lines, func(l protocol.Line) bool { return l.Confirmed < made })
-		err = a.edit(func(t *sales.Table) { t.KeepParts(page, bill.To, bill.Ref) })
-	}
-	return err
 }

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -22,7 +23,9 @@ type Draft struct {
 	Till  protocol.DeviceID // see TillOption
 	// NoteCut says that the request has a longer note than its payment has room for. The member must be told.
 	NoteCut bool
-	Afar    bool // it came as a Link, so Ask before paying it
+	Afar    bool // it came as a Link
+	// Patience, if set, is how long Ask and Tell wait for each answer.
+	Patience time.Duration
 
 	asked, answered bool // Ask has been called, and has had the committee's word
 	unheard         bool // see Unheard
@@ -40,8 +43,7 @@ func (a Account) Read(text string) (Draft, error) {
 	}
 	draft.Payee, _ = a.Device.PayeeName(text) // a request can be paid without it
 	draft.Afar = draft.Single && strings.HasSuffix(text, afarOption)
-	draft.Unpaid, err = a.Device.Unpaid(draft.Bill)
-	draft.unheard = draft.Afar && (draft.Unsure || a.hasOtherPayers())
+	err = a.weigh(&draft)
 	return draft, err
 }
 
@@ -87,7 +89,7 @@ type Paid struct {
 
 // Pay makes a payment once under a name. The same name and draft give the same answer again, and another draft fails with device.NameUsed.
 // With a client it first fetches any credit that the device lacks, as Client.Pay does. With nil it never touches the network.
-// With a client it also asks about a link, unless Ask has, and then has the payment confirmed, since until then neither the seller nor the account's other devices can know of it.
+// With a client it also calls Ask, unless the caller has, and then Tell if that was answered.
 func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d Draft) (paid Paid, err error) {
 	if d.Name = name; name.Text == "" {
 		return paid, protocol.Errorf(protocol.Malformed, "a payment needs a name")
@@ -95,10 +97,12 @@ func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d 
 	if d.Single && d.Note != "" {
 		_ = a.edit(func(t *sales.Table) { t.Ask(d.To, d.Ref, 0, d.Note) }) // no payment fails for want of its note
 	}
+	if c != nil && !d.asked {
+		a.Ask(ctx, c, &d)
+	}
 	if c == nil {
 		paid.Paid, err = a.Device.Pay(d.Bill)
 	} else {
-		a.askUnlessAsked(ctx, c, &d)
 		paid.Paid, paid.Fetched, err = c.Pay(ctx, a.Device, d.Bill)
 	}
 	if err != nil {
@@ -108,7 +112,7 @@ func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d 
 		_ = a.edit(func(t *sales.Table) { t.NoteRefund(d.Refund) }) // or else the bill has its event at the next sync
 	}
 	if paid.ID = fmt.Sprintf("%d:%d", a.Device.Identity().Device, paid.Seq); c != nil && d.answered {
-		err = a.HandOver(ctx, c, &paid)
+		err = a.Tell(ctx, c, d, &paid)
 	}
 	return paid, err
 }

@@ -25,8 +25,10 @@ func payCommand() *cobra.Command {
 		Use:   "pay --device DIR (ACCOUNT AMOUNT | REQUEST [AMOUNT] | --batch FILE --id NAME)",
 		Short: "Pay from this device's grant, and show the receipt",
 		Long: `Pay from this device's grant, and show the receipt. It uses the network only with
---name, with --fetch if the payment does not fit, or for a bill's link: if there is
-signal, it asks whether that is paid already, and has the payment confirmed at once.
+--name, with --fetch if the payment does not fit, or for a request that is to be paid
+only once: if there is signal, it asks whether that is paid already, and has the
+payment confirmed at once. It waits 3 s for each of those answers, or 6 s for a link,
+unless you give --timeout.
 
 The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.
@@ -63,7 +65,7 @@ ref. It pays them all or none, and only once under its --id.`,
 		if err != nil {
 			return nil, err
 		}
-		if payer.payee, payer.link = request.Payee, request.Afar; request.NoteCut && *ref == "" {
+		if payer.answers(request); request.NoteCut && *ref == "" {
 			payer.noteCutTo = request.Note
 		}
 		asked := request
@@ -76,9 +78,9 @@ ref. It pays them all or none, and only once under its --id.`,
 			if err := payer.checkPayee(d, request.To); err != nil {
 				return bill, err
 			}
-			payer.askAbout(d, &request)
-			bill = request
-			if bill.Amount, err = amountToPay(request, args, *part); err != nil {
+			payer.ask(d)
+			bill = payer.request
+			if bill.Amount, err = amountToPay(bill, args, *part); err != nil {
 				return bill, err
 			}
 			if !bill.Single {
@@ -166,8 +168,8 @@ type payer struct {
 	noteCutTo string // what the payment has of the request's note, if that is not all
 	id        string
 	fetch     bool
-	link      bool // the request came as one
-	answered  bool // the committee has just answered about a link
+	request   member.Draft
+	answered  bool // the committee has just answered about it
 	timeout   cli.Duration
 }
 
@@ -206,8 +208,8 @@ func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() 
 	}
 	return once(p.cmd, what, func(name device.Name) (cli.Result, error) {
 		saved, found, err := d.PaidAs(name)
-		if found && err == nil && p.link { // the command may have been killed before it did this
-			err = p.handOver(d, &saved)
+		if found && err == nil { // the command may have been killed before it did this
+			err = p.tell(d, &saved)
 		}
 		if found && err != nil {
 			err = verdict{err}
@@ -229,13 +231,13 @@ func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Dr
 	}
 	own := member.Account{Device: d}
 	err = p.withCredit(d, bill.Amount, func(s *session) (fetched bool, err error) {
-		if saved, err = own.Pay(s.ctx, s.Client, name, bill); err == nil && saved.Fetched && !p.answered {
+		if saved, err = own.Pay(s.ctx, s.Client, name, bill); err == nil && saved.Fetched && !(bill.Afar && p.answered) {
 			err = own.HandOver(s.ctx, s.Client, &saved) // which also puts the grant back to its usual size
 		}
 		return saved.Fetched, err
 	})
 	if err == nil && p.answered && !p.fetch { // Pay had no client with which to do this
-		err = p.handOver(d, &saved.Paid)
+		err = p.tell(d, &saved.Paid)
 	}
 	if err != nil && saved.ID != "" {
 		err = verdict{err}

@@ -4,7 +4,7 @@ Found by: the review of 13a9591.
 
 # 419: Two devices with no signal both pay one bill
 
-**How it shows.** A member scans one request with two devices, within its first ten minutes, and confirms on both. Both payments are made. The till says how much too much it has had, if it is shown both receipts or syncs, and can refund it.
+**How it shows.** A member scans one request with two devices, within its first ten minutes, and confirms on both, while either has no signal or in the same moment. Both payments are made. The till says how much too much it has had, if it is shown both receipts or syncs, and can refund it.
 
 **Why we know of no fix.** The second device has the same state and the same request whether or not the first has paid, since nothing passes between them. So it must act alike in both cases.
 If it refuses, it refuses a bill that nobody has paid, though it has the grant, and the promise is that an offline device can always spend that. The ways round each break something else:
@@ -15,7 +15,7 @@ If it refuses, it refuses a bill that nobody has paid, though it has the grant, 
 | The request names the paying device | The till must first scan the payer, and a member who starts again with the other device gets a new request, and pays that. |
 | The ledger bounces the second payment | A saved spend within its grant must be paid, and a till with no signal may have called that very receipt good. Parts of a bill also share a reference. |
 
-What bounds it: a request over ten minutes old has no default amount, and a device that has heard of the first payment refuses.
+What bounds it: a request over ten minutes old has no default amount, and a device that has heard of the first payment refuses. Devices with signal [ask the committee](2420-a-request-is-paid-twice-with-signal.md).
 
 **Test.** `TestTwoDevicesWithNoSignalDoNotBothPayOneBill`, which is expected to fail.
 

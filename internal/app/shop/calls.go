@@ -142,9 +142,7 @@ func (s *Service) pay(c *call) (_ any, err error) {
 	if err := cmp.Or(member.CheckID(in.ID), err); err != nil {
 		return nil, err
 	}
-	ctx, cancel := client.Patiently(c.Context(), client.FetchTimeout)
-	defer cancel()
-	s.own.Ask(ctx, s.Client, &draft)
+	s.own.Ask(c.Context(), s.Client, &draft)
 	if draft.Amount, err = draft.Payable(member.Offer{Amount: in.Amount, Unattended: true}); err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +50,21 @@ func TestALinkIsAskedAboutAsItIsPaidAndItsPaymentIsConfirmedAtOnce(t *testing.T)
 	require.True(t, spare.scan(link).Unheard, "though the link is new, and the device has just synced")
 	spare.use(nil)
 	require.Equal(t, device.AlreadyPaid, protocol.CodeOf(errOf(spare.Pay(t.Context(), open))))
+}
+
+func TestARequestIsAskedAboutAsItIsPaidAndItsPaymentIsConfirmedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTown(t)
+		ada, spare := n.household()
+		for first, refusal := range map[protocol.Amount]protocol.Code{9_00: device.AlreadyPaid, 4_00: AskAgain} {
+			request := n.member().ask("9")
+			drafts := []Draft{ada.scan(request), spare.scan(request)}
+			drafts[0].Amount = first
+			fixture.Must(ada.Pay(t.Context(), drafts[0]))
+			require.Equal(t, refusal, protocol.CodeOf(errOf(spare.Pay(t.Context(), drafts[1]))))
+			require.Equal(t, first, spare.scan(request).Earlier)
+		}
+	})
 }
 
 func TestATillForStaffThatOpensALinkSaysThatItOnlyTakesPayments(t *testing.T) {

@@ -31,8 +31,9 @@ type Draft struct {
 	// Of a request that may be paid in part already: how much is known to be, and the most that is left.
 	Earlier protocol.Amount `json:"earlier,omitzero"`
 	Most    protocol.Amount `json:"most,omitzero"`
-	// Link is the text that the bill came as, if that was a link.
-	Link string `json:"link,omitzero"`
+	// Request is the text of a single request, and Link says that it came as a link.
+	Request string `json:"request,omitzero"`
+	Link    bool   `json:"link,omitzero"`
 	// Unheard says that the bill came as a link, and that another device may have paid it since.
 	Unheard bool `json:"unheard,omitzero"`
 	// Repeats is a payment that was just made, and that the member may be making again by mistake.
@@ -87,19 +88,18 @@ func (w *Wallet) ReadRequest(ctx context.Context, s Scanned) (Draft, error) {
 	if account, err := protocol.ParseAccount(s.Text); err == nil {
 		return w.checked(Draft{Account: account})
 	}
-	r, err := w.read(ctx, s.Text)
+	r, err := w.own.Read(s.Text)
 	if err != nil {
 		return Draft{}, err
+	} else if r.Afar { // At a counter the member waits only once, as the request is paid.
+		w.askAbout(ctx, &r)
 	}
 	s.Text, _ = member.RequestIn(s.Text) // Read has checked it
 	w.own.KeepPayee(s.Text, r.To)
 	draft := Draft{Account: r.To, Name: r.Payee, Amount: r.Amount, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, NoteCut: r.NoteCut, Till: r.Till}
 	draft.Stranger = r.Payee == "" && w.device.IsBehind(s.Text)
 	if r.Single {
-		draft.Reference = r.Ref
-	}
-	if r.Afar {
-		draft.Link = s.Text
+		draft.Reference, draft.Request, draft.Link = r.Ref, s.Text, r.Afar
 	}
 	demand := r.Demand()
 	if draft.Unheard = demand == member.Unheard; r.Earlier > 0 || demand == member.Aged {
@@ -111,30 +111,30 @@ func (w *Wallet) ReadRequest(ctx context.Context, s Scanned) (Draft, error) {
 	return w.checked(draft)
 }
 
-func (w *Wallet) read(ctx context.Context, text string) (member.Draft, error) {
-	r, err := w.own.Read(text)
-	if err == nil && r.Afar {
-		_ = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error {
-			w.own.Ask(ctx, c, &r)
-			return nil
-		})
-	}
-	return r, err
+func (w *Wallet) askAbout(ctx context.Context, r *member.Draft) {
+	_ = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error {
+		w.own.Ask(ctx, c, r)
+		return nil
+	})
 }
 
 // AskAgain is the refusal of what the member has confirmed, if the wallet has since found something that they must see first.
 const AskAgain protocol.Code = "ask_again"
 
-// readAgain asks about a link once more as it is paid, since its screen may have been open for days.
+// readAgain asks about a single request as it is paid, since its screen may have been open for days.
 func (w *Wallet) readAgain(ctx context.Context, shown Draft, name device.Name) (member.Draft, error) {
-	if shown.Link == "" {
+	if shown.Request == "" {
 		return member.Draft{}, nil
 	} else if _, paid, _ := w.device.PaidAs(name); paid { // Pay gives that answer again
 		return member.Draft{}, nil
 	}
-	r, err := w.read(ctx, shown.Link)
-	if demand := r.Demand(); err == nil && (demand == member.Unheard && !shown.Unheard || demand == member.PartPaid && r.Earlier > shown.Earlier) {
-		err = protocol.Errorf(AskAgain, "nothing was paid: another device may have paid this link")
+	r, err := w.own.Read(shown.Request)
+	if err != nil {
+		return r, err
+	}
+	w.askAbout(ctx, &r)
+	if demand := r.Demand(); demand == member.Unheard && !shown.Unheard || demand == member.PartPaid && r.Earlier > shown.Earlier {
+		err = protocol.Errorf(AskAgain, "nothing was paid: another device may have paid this request")
 	}
 	return r, err
 }

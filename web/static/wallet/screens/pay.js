@@ -1,4 +1,4 @@
-// Paying: choose whom, say how much, confirm. Only a payment that does not fit tries for signal.
+// Paying: choose whom, say how much, confirm. A payment tries for signal only if it answers a single request, or does not fit.
 
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
@@ -139,7 +139,7 @@ function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(
   const attempt = crypto.randomUUID();
   const submit = async () => {
     // Only a draft with the request's own amount still has its text. The request may have aged, or been paid in part, since it was read.
-    // The payment itself asks about a link.
+    // The payment itself asks the committee.
     const again = draft.text && !draft.link && (await read(draft.text));
     if (!progress.isConnected) return;
     if (again && !again.amount) return offer(again);
@@ -152,7 +152,7 @@ function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(
       if (mayBeSaved(error.code)) return present(unsure, { title: t.pay.title, words: t.problems.maybePaid }); // even if it was called off
       if (!progress.isConnected) return; // it was called off
       if (error.code === "seems_repeated") return present(confirm, { ...draft, repeats: await call("repeats", draft) });
-      if (draft.link && ["ask_again", "already_paid"].includes(error.code)) return read(draft.link).then((now) => progress.isConnected && offer(now));
+      if (draft.request && ["ask_again", "already_paid"].includes(error.code)) return read(draft.request).then((now) => progress.isConnected && offer(now));
       if (!["over_grant", "grant_expired"].includes(error.code)) throw error;
       present(confirm, { ...draft, tried: true }); // the rest could not be fetched
     } finally {

@@ -1,0 +1,107 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Only the committee can tell one of an account's devices that another has paid a request.
+// So a device with signal asks it before paying a single request, in any form, and tells it afterwards.
+
+// counterPatience is how long a silent committee may keep a payer who may be standing at a counter.
+const counterPatience = 3 * time.Second
+
+func (d Draft) patience() time.Duration {
+	if d.Afar {
+		return cmp.Or(d.Patience, client.FetchTimeout)
+	}
+	return cmp.Or(d.Patience, counterPatience)
+}
+
+// Ask asks the committee whether any of the account's devices has paid a single request, brings
+// the draft up to date, and reports whether the committee answered. It gives up at once if no node can be reached.
+func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered bool) {
+	if d.asked = true; !d.Single {
+		return false
+	}
+	d.answered = c.IfSignal(ctx, func(ctx context.Context, c *client.Client) error { return a.fetchParts(ctx, c, *d) }) == nil
+	d.answered = a.weigh(d) == nil && d.answered
+	return d.answered
+}
+
+// weigh sets what the device knows of a draft's earlier payments. A link is meant to be paid
+// on a later day, and with signal, so its age casts no doubt on it once the committee has answered.
+func (a Account) weigh(d *Draft) error {
+	bill := d.Bill
+	if d.Afar && d.answered {
+		bill.Made = 0
+	}
+	unpaid, err := a.Device.Unpaid(bill)
+	if err == nil {
+		d.Unpaid, d.unheard = unpaid, d.Afar && !d.answered && (unpaid.Unsure || a.hasOtherPayers())
+	}
+	return err
+}
+
+// hasOtherPayers reports whether the account had another device that could pay when this one last read it, or may have had.
+// A link reaches them all at once, so even a new one may have been paid.
+func (a Account) hasOtherPayers() bool {
+	heard, err := a.Device.LastHeard()
+	self := a.Device.Identity().Device
+	return err != nil || heard.Account != nil && slices.ContainsFunc(heard.Account.Devices, func(d protocol.DeviceView) bool {
+		return d.Device != self && !d.ReceiveOnly && !d.Lost
+	})
+}
+
+// fetchParts reads what the table lacks of the statement since a bill was made, and keeps the payments of that bill.
+// It leaves the other lines to the next sync, which must report them.
+func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) error {
+	first, cancel := context.WithTimeout(ctx, d.patience()) // A liar can use all of this, so the read has time of its own.
+	defer cancel()
+	latest, err := c.Latest(first)
+	if err = cmp.Or(err, a.Device.Learn(c.Roster())); err != nil {
+		return err
+	}
+	known, err := a.Device.Statement()
+	made, span := protocol.Time(sales.BilledSince(d.Ref)*1000), sales.Gap{Top: latest.Height}
+	if made == 0 { // Another program made the reference. It has no date, and is not worth the whole history.
+		made = known.Floor.At + 1
+	}
+	if known.HasSince(made) {
+		span.Since = known.Top
+	}
+	ctx, cancel = client.Patiently(ctx, d.patience())
+	defer cancel()
+	for more := true; err == nil && more; {
+		var page sales.Page
+		if page, span.Cursor, err = c.Lines(ctx, a.Device, span); err != nil {
+			return err
+		} else if c.Roster().LossAcceptedSince(known.Epoch) {
+			return protocol.RolledBack.Err()
+		}
+		more = len(span.Cursor) > 0 && !slices.ContainsFunc(page.Lines, func(l protocol.Line) bool { return l.Confirmed < made })
+		err = a.edit(func(t *sales.Table) { t.KeepParts(page, d.To, d.Ref) })
+	}
+	return err
+}
+
+// Tell has the payment of a single request confirmed, since until then the account's other devices cannot know of it. It fails as HandOver does.
+// Only a link's payer also waits for a refill.
+func (a Account) Tell(ctx context.Context, c *client.Client, d Draft, paid *Paid) error {
+	if !d.Single {
+		return nil
+	}
+	ctx, cancel := client.Patiently(ctx, d.patience())
+	defer cancel()
+	if d.Afar {
+		return c.IfSignal(ctx, func(ctx context.Context, c *client.Client) error { return a.HandOver(ctx, c, paid) })
+	}
+	_ = c.Confirm(ctx, a.Device, paid.Seq) // or else the next sync does
+	return a.problemOf(paid)
+}

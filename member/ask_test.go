@@ -1,0 +1,76 @@
+package member_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func (w *world) household() {
+	for _, line := range []string{"open shop 100.00 till", "open ana 100.00 phone tablet", "till requests 9.00 as q"} {
+		w.play(strings.Fields(line))
+	}
+}
+
+func (w *world) payOver(nodes client.Transport, p *phone) error {
+	_, err := p.Pay(w.Context(), client.New(w.live.Founding, nodes, client.Options{}), device.Name{Text: "hay"}, fixture.Must(p.Read(w.requests["q"].Text)))
+	return err
+}
+
+// stalled nodes answer reads, and confirm nothing.
+type stalled struct{ clienttest.Nodes }
+
+func (stalled) Submit(ctx context.Context, _ protocol.Node, _ []byte, _ uint32) (client.Reply, error) {
+	<-ctx.Done()
+	return client.Reply{}, ctx.Err()
+}
+
+func TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly(t *testing.T) {
+	for network, delay := range map[string]time.Duration{"down": 0, "hanging": 3 * time.Second, "stalled": 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.household()
+			nodes := clienttest.Nodes{Committee: w.live}
+			if network != "stalled" {
+				nodes.Link = func(ctx context.Context, _ protocol.Node, _ []byte, _ func()) error {
+					if network == "hanging" {
+						<-ctx.Done()
+					}
+					return errors.New("no signal")
+				}
+			}
+			began := time.Now()
+			require.NoError(t, w.payOver(stalled{nodes}, w.phones["phone"]), network)
+			require.Equal(t, delay, time.Since(began), network)
+		})
+	}
+}
+
+// boastful nodes claim a block that never comes.
+type boastful struct{ clienttest.Nodes }
+
+func (b boastful) Status(ctx context.Context, node protocol.Node, epoch uint32) (client.Status, error) {
+	status, err := b.Nodes.Status(ctx, node, epoch)
+	status.Health = `{"applied": 1000000}`
+	return status, err
+}
+
+func TestALiarCannotUseUpTheTimeForAskingAboutARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.household()
+		w.play(strings.Fields("phone pays q online"))
+		fixture.WantCode(t, w.payOver(boastful{clienttest.Nodes{Committee: w.live}}, w.phones["tablet"]), device.AlreadyPaid)
+	})
+}
