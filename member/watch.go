@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"ferrowmere.coop/tallyline/client"
 )
 
@@ -13,6 +15,8 @@ const (
 	readGap = 250 * time.Millisecond
 	// refillGap is the least between two refills, each of which spends some of the device's budget of bytes, and refillEvery the usual.
 	refillGap, refillEvery = 2 * time.Second, 5 * time.Minute
+	// A device regains the bytes of a refill in under steadyGap. It slows to that pace once it is quickRefills ahead.
+	steadyGap, quickRefills = 6 * time.Second, 100
 	// askAgainAfter is for receipts that did not settle.
 	askAgainAfter = 15 * time.Second
 	// stepPatience is how long the committee may leave one step unanswered before the device is said to have no signal.
@@ -23,10 +27,11 @@ const (
 // KeepUp syncs until ctx ends: whenever wake says that the device has paid or taken a receipt, and now and then
 // for a refill and its standing orders. It calls synced after each try. The device can be used all the while.
 func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struct{}, synced func(error)) {
-	var refilled, routine time.Time
+	var soonest, routine time.Time
+	budget := rate.NewLimiter(rate.Every(steadyGap), quickRefills)
 	refillDue := func() time.Time {
 		if s, _ := a.Device.Status(); s.Saved > s.Confirmed { // a sync meets the same error
-			return refilled.Add(refillGap)
+			return soonest
 		}
 		return routine
 	}
@@ -40,7 +45,7 @@ func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struc
 		if cancel(); ctx.Err() != nil {
 			return
 		} else if synced(err); r.Refilled {
-			refilled, routine = time.Now(), time.Now().Add(about(refillEvery))
+			soonest, routine = time.Now().Add(max(refillGap, budget.Reserve().Delay())), time.Now().Add(about(refillEvery))
 		}
 		if err != nil {
 			pause, routine = min(2*pause, longestRetry), time.Time{} // only a refill finds out that the ledger has been rolled back

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -123,5 +124,22 @@ func TestPaymentsAtOnceNeedNoRetryWhileTheCommitteeAnswers(t *testing.T) {
 			})
 		}
 		atOnce.Wait()
+	})
+}
+
+func TestAServiceThatPaysAllDayStaysWithinItsBudgetOfBytes(t *testing.T) {
+	const overhead, perSecond, seconds = 128, 128, 400 // as docs/protocol.md has them
+	inStreet(t, func(s *street) {
+		var used atomic.Int64
+		s.serve(clienttest.Nodes{Overhear: func(command []byte) { used.Add(int64(len(command)) + overhead) }})
+		for i := range seconds {
+			if i == seconds/2 { // A burst is allowed at first.
+				used.Store(0)
+			}
+			require.Equal(s, "200", s.pay(`{"id": "%d", "to": %q, "amount": 1}`, i, s.farm.Device.Identity().Account))
+			time.Sleep(2 * time.Second)
+		}
+		require.Less(s, used.Load(), int64(perSecond*seconds))
+		require.Greater(s, fixture.Must(s.till.Device.Status()).Confirmed, uint64(seconds-5))
 	})
 }
