@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"ferrowmere.coop/tallyline/client"
 )
 
@@ -28,7 +26,7 @@ const (
 // for a refill and its standing orders. It calls synced after each try. The device can be used all the while.
 func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struct{}, synced func(error)) {
 	var soonest, routine time.Time
-	budget := rate.NewLimiter(rate.Every(steadyGap), quickRefills)
+	regained := time.Now() // when the budget will be whole
 	refillDue := func() time.Time {
 		if s, _ := a.Device.Status(); s.Saved > s.Confirmed { // a sync meets the same error
 			return soonest
@@ -45,7 +43,9 @@ func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struc
 		if cancel(); ctx.Err() != nil {
 			return
 		} else if synced(err); r.Refilled {
-			soonest, routine = time.Now().Add(max(refillGap, budget.Reserve().Delay())), time.Now().Add(about(refillEvery))
+			ahead := max(0, time.Until(regained)) + steadyGap
+			regained = time.Now().Add(ahead)
+			soonest, routine = time.Now().Add(max(refillGap, ahead-quickRefills*steadyGap)), time.Now().Add(about(refillEvery))
 		}
 		if err != nil {
 			pause, routine = min(2*pause, longestRetry), time.Time{} // only a refill finds out that the ledger has been rolled back
