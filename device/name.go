@@ -30,8 +30,10 @@ func (n Name) hash() protocol.Hash { return protocol.HashOf([]byte(n.Text)) }
 func uncased(name string) string { return strings.ToLower(name) }
 
 // fingerprint stays in the record for good, so that the name pays only once even if the table is lost.
-func (n Name) fingerprint() int64 {
-	hash := n.hash()
+func (n Name) fingerprint() int64 { return fingerprintOf([]byte(n.Text)) }
+
+func fingerprintOf(name []byte) int64 {
+	hash := protocol.HashOf(name)
 	return int64(binary.BigEndian.Uint64(hash[:]))
 }
 
@@ -103,6 +105,13 @@ func (d *Device) named(name Name) (*answer, error) {
 			return a, lowerErr
 		}
 	}
+	if a != nil || err != nil || name.Brief {
+		return a, err
+	} else if written := spellingAmong(d.oldNames, name.Text); written == "" {
+		return nil, nil
+	} else if a, err = d.namedExactly(Name{Text: written}); a != nil && !name.Uncased {
+		return nil, errNameTaken
+	}
 	return a, err
 }
 
@@ -111,8 +120,7 @@ func (d *Device) namedExactly(name Name) (a *answer, err error) {
 		return nil, nil
 	}
 	hash := name.hash()
-	// Version 2 kept the fingerprint of a name as it was written.
-	used := !name.Brief && (slices.Contains(d.usedNames, name.anyCase()) || slices.Contains(d.usedNames, name.fingerprint()))
+	used := !name.Brief && (slices.Contains(d.usedNames, name.anyCase()) || slices.Contains(d.oldNames, name.fingerprint()))
 	if a = d.answers[hash]; a != nil || !d.namesMoved && !used {
 		return a, nil
 	}
@@ -161,7 +169,7 @@ func (d *Device) keepAnswer(name Name, a *answer) {
 	}
 	if a.Name = name.hash(); !name.Brief {
 		d.usedNames = append(d.usedNames, name.anyCase())
-		d.unsaved = appendNumber(append(d.unsaved, partNameUsed), name.anyCase())
+		d.unsaved = appendNumber(append(d.unsaved, partNameFolded), name.anyCase())
 	}
 	d.noteAnswer(a)
 }
@@ -233,6 +241,9 @@ func (s *state) appendAnswers(b []byte) []byte {
 		b = a.appendPart(b)
 	}
 	for _, used := range s.usedNames {
+		b = appendNumber(append(b, partNameFolded), used)
+	}
+	for _, used := range s.oldNames {
 		b = appendNumber(append(b, partNameUsed), used)
 	}
 	if s.namesMoved {
@@ -252,5 +263,5 @@ func (s *state) answersSize() (size int) {
 	for _, a := range s.answers {
 		size += overhead + len(a.receipt)
 	}
-	return size + 11*len(s.usedNames)
+	return size + 11*(len(s.usedNames)+len(s.oldNames))
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,15 +26,46 @@ func TestAReceiptNamesItsPayerOnlyAsTheCommitteeDid(t *testing.T) {
 	require.Empty(t, fixture.Must(shop.Receive(renamed(1))).Name, "a committee that the shop does not know proves nothing")
 }
 
+// payAsVersion2 keeps a payment's name as it is written.
+func (p *phone) payAsVersion2(bill Bill) {
+	fixture.Must(p.Pay(bill))
+	p.usedNames, p.oldNames = nil, append(p.oldNames, bill.Name.fingerprint())
+	fixture.Must(0, p.memory.Replace(p.whole()))
+	p.restart()
+}
+
 func TestANameThatVersionTwoStoredPaysOnceInAnyCase(t *testing.T) {
-	if knownbug.Shown(t, 2226, "it paid again") {
+	_, payer, shop := newPair(t)
+	names := []string{
+		"Wages", "WAGES-JAN", "Año-ÚNICO", "sIxTEeN-lETTeRS-Ab", "Rent of the Big Barn, JANUARY 2027", "rentOfBarnForJanuary",
+		"Wages-Of-All-The-Pickers-In-The-North-Field-For-Week-Three", "ABCDEFAB-CDEF-4BCD-AFAB-CDEFABCDEFAB", "x1", "X2", "Y3",
+	}
+	bill := func(name string) Bill { return Bill{To: shop.Account, Amount: 1, Name: Name{Text: name}} }
+	for _, name := range names {
+		payer.payAsVersion2(bill(name))
+	}
+	for i, name := range names {
+		require.EqualValues(t, i+1, fixture.Must(payer.Pay(bill(name))).Seq)
+		for _, other := range []string{strings.ToLower(name), strings.ToUpper(name)} {
+			if other != name {
+				require.Equal(t, NameUsed, protocol.CodeOf(errOf(payer.Pay(bill(other)))), other)
+			}
+			earlier, _, err := payer.PaidAs(Name{Text: other, Uncased: true})
+			require.NoError(t, err)
+			require.EqualValues(t, i+1, earlier.Seq, "a batch called %s", other)
+		}
+		require.Zero(t, fixture.Must(payer.Pay(bill(name+"2"))).Repeated, "an equal payment under a new name")
+	}
+}
+
+func TestALongNameThatVersionTwoStoredInScatteredCapitalsPaysOnce(t *testing.T) {
+	if knownbug.Shown(t, 2422, "it paid again") {
 		return
 	}
 	_, payer, shop := newPair(t)
-	bill := Bill{To: shop.Account, Amount: 1, Name: Name{Text: "Wages"}}
-	fixture.Must(payer.Pay(bill))
-	payer.usedNames = []int64{bill.Name.fingerprint()} // as version 2 kept it
-	bill.Name.Text = "wages"
+	bill := Bill{To: shop.Account, Amount: 1, Name: Name{Text: "wAgEs-oF-tHe-pIcKeRs-iN-jAnUaRy"}}
+	payer.payAsVersion2(bill)
+	bill.Name.Text = strings.ToLower(bill.Name.Text)
 	if _, err := payer.Pay(bill); err == nil {
 		t.Error("it paid again")
 	}

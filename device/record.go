@@ -37,7 +37,7 @@ const (
 	partNamed                   // an answerHeader, then blobs: the receipt, the bill's digest
 	partNamesMoved              // nothing
 	partTableVersion            // only in version 2: the first two numbers of a sales.Reach
-	partNameUsed                // a name's fingerprint
+	partNameUsed                // the fingerprint of a name that version 2 kept, as it was written
 	partStamps                  // the stamps
 	partInherited               // the state's inherited
 	partLog                     // blobs: all of the log's entries, and its heads
@@ -46,6 +46,7 @@ const (
 	partReach                   // a sales.Reach
 	partOrdersMoved             // nothing
 	partMissedNews              // the state's missedNews
+	partNameFolded              // the fingerprint of a name in lower case
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -281,6 +282,8 @@ func (s *state) readPart(c *codec.Codec) {
 	case partOrder:
 		s.readOrder(c)
 	case partNameUsed:
+		s.oldNames = append(s.oldNames, readNumber(c))
+	case partNameFolded:
 		s.usedNames = append(s.usedNames, readNumber(c))
 	case partNamesMoved:
 		s.namesMoved = true

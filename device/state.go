@@ -31,6 +31,7 @@ type state struct {
 	latestPaid protocol.Time // the latest date of any single request that it has paid
 
 	usedNames  []int64 // the fingerprints of those that are not Brief
+	oldNames   []int64 // those that version 2 kept, as the names were written
 	namesMoved bool    // the table has some of the answers
 	// noted is the table's Reach as the record has it, and reached as this program last saw it.
 	noted, reached sales.Reach

@@ -1,0 +1,101 @@
+package device
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Version 2 kept only a hash of each name as it was written. So the only way to know one in other capitals is to try its spellings.
+
+// A search tries letterTries spellings letter by letter, which is all of them for a name of up to 16 letters.
+// For a longer one, it also tries likelyTries that are near each of the usual ways to write it.
+const letterTries, likelyTries = 1 << 16, 1 << 12
+
+// spellingAmong returns a name in the capitals that give it one of some fingerprints, or "". It sorts them.
+func spellingAmong(fingerprints []int64, name string) string {
+	if len(fingerprints) == 0 {
+		return ""
+	}
+	slices.Sort(fingerprints)
+	lower, upper, given := strings.ToLower, strings.ToUpper, strings.Clone
+	letters, words := strings.Split(name, ""), wordsOf(name)
+	for _, s := range []spellings{
+		{formsOf(words, lower, capitalised, upper), likelyTries},
+		{formsOf(words, capitalised, lower, upper), likelyTries},
+		{formsOf(words, upper, lower, capitalised), likelyTries},
+		{formsOf(letters, given, lower, upper), likelyTries},
+		{formsOf(letters, lower, upper), letterTries},
+	} {
+		for changes := 0; changes <= len(s.pieces) && s.tries > 0; changes++ {
+			if found := s.find(fingerprints, make([]byte, 0, 2*len(name)), 0, changes); found != "" {
+				return found
+			}
+		}
+	}
+	return ""
+}
+
+// wordsOf cuts a name before each run of letters.
+func wordsOf(name string) (words []string) {
+	start, inWord := 0, false
+	for i, r := range name {
+		if unicode.IsLetter(r) && !inWord {
+			words, start = append(words, name[start:i]), i
+		}
+		inWord = unicode.IsLetter(r)
+	}
+	return append(words, name[start:])
+}
+
+func capitalised(word string) string {
+	_, size := utf8.DecodeRuneInString(word)
+	return strings.ToUpper(word[:size]) + strings.ToLower(word[size:])
+}
+
+// formsOf joins a piece that has only one form to the piece before.
+func formsOf(pieces []string, ways ...func(string) string) [][]string {
+	all := [][]string{{""}}
+	for _, piece := range pieces {
+		var forms []string
+		for _, way := range ways {
+			if form := way(piece); !slices.Contains(forms, form) {
+				forms = append(forms, form)
+			}
+		}
+		if len(forms) > 1 {
+			all = append(all, forms)
+			continue
+		}
+		for i := range all[len(all)-1] {
+			all[len(all)-1][i] += piece
+		}
+	}
+	return all
+}
+
+// spellings are the ways to write each piece of a name, the likeliest first.
+type spellings struct {
+	pieces [][]string
+	tries  int // that are left
+}
+
+// find goes on from a start, and tries the spellings in which just so many of the other pieces are not in their likeliest form.
+func (s *spellings) find(sorted []int64, start []byte, next, changes int) string {
+	if s.tries == 0 || changes < 0 || changes > len(s.pieces)-next {
+		return ""
+	} else if next == len(s.pieces) {
+		s.tries--
+		if _, found := slices.BinarySearch(sorted, fingerprintOf(start)); found {
+			return string(start)
+		}
+		return ""
+	}
+	for i, form := range s.pieces[next] {
+		if found := s.find(sorted, append(start, form...), next+1, changes-min(i, 1)); found != "" {
+			return found
+		}
+	}
+	return ""
+}

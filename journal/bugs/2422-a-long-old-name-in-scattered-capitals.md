@@ -1,0 +1,13 @@
+Status: open
+
+Found by: the model that fixed [2226](2226-an-old-name-in-other-capitals-pays-again.md).
+
+# 2422: A long name that version 2 stored in scattered capitals pays again
+
+**How it shows.** Version 2 paid under `wAgEs-oF-tHe-pIcKeRs-iN-jAnUaRy`. The same name in lower case pays again.
+
+**Cause.** Only a hash was kept, and each letter doubles the spellings to try. Beyond 16 letters, the device tries those in which each word is in lower case, in capitals or capitalised, and those that differ in a few letters from lower case or from what was typed.
+
+**Why we know of no fix.** A name may have 200 letters, so no search can be whole. The device could instead refuse a long name whenever version 2 had made an equal payment. That would refuse every later month's rent from a script with long names, and would still pay a batch again in which one row was corrected.
+
+**Test.** `TestALongNameThatVersionTwoStoredInScatteredCapitalsPaysOnce`, which is expected to fail.
