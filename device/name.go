@@ -60,9 +60,11 @@ type answerHeader struct {
 	Seq    uint64 // 0 in the record that drops the answer
 	To     protocol.AccountID
 	Amount protocol.Amount
-	Owed   protocol.Amount
-	Time   int64 // the entry's
+	Owed   protocol.Amount // or wholeRefund
+	Time   int64           // the entry's
 }
+
+const wholeRefund protocol.Amount = -1
 
 func (b Bill) digest() string {
 	hash := new(b.entry(0)).ShortHash()
@@ -151,7 +153,7 @@ func (d *Device) repeat(a *answer) (Paid, error) {
 		return Paid{}, protocol.Errorf(RestoredCopy, "this was saved as entry %d, but the device is a copy, and cannot tell whether it will arrive; "+
 			"do not pay again until a sync has shown that in its list of payments", a.Seq)
 	}
-	return Paid{a.Seq, a.To, a.Amount, d.remaining(), cmp.Or(a.receipt, again), a.Owed, time.Unix(a.Time, 0).UTC(), false}, nil
+	return Paid{a.Seq, a.To, a.Amount, d.remaining(), cmp.Or(a.receipt, again), max(0, a.Owed), time.Unix(a.Time, 0).UTC(), false, a.Owed == wholeRefund}, nil
 }
 
 func (d *Device) name(bill Bill, paid Paid, date int64) {
@@ -159,6 +161,9 @@ func (d *Device) name(bill Bill, paid Paid, date int64) {
 		return
 	} else if len(paid.Receipt) > longestKept || paid.Short {
 		paid.Receipt = ""
+	}
+	if paid.Whole {
+		paid.Owed = wholeRefund
 	}
 	d.keepAnswer(bill.Name, &answer{answerHeader{Seq: paid.Seq, To: paid.To, Amount: paid.Amount, Owed: paid.Owed, Time: date}, paid.Receipt, bill.digest()})
 }

@@ -51,6 +51,7 @@ type Paid struct {
 	Owed     protocol.Amount `json:"owed,omitzero"`     // what is left of a bill that is paid in parts
 	Repeated time.Time       `json:"repeated,omitzero"` // when it was made, if that was by an earlier call with its Name
 	Short    bool            `json:"-"`                 // the Receipt lacks its stretches, for want of Room
+	Whole    bool            `json:"-"`                 // it is a refund of all that was left; version 2 did not keep that
 }
 
 // Pay saves a spend, and returns its receipt. It refuses with
@@ -74,6 +75,12 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 		}
 		e := bill.entry(d.Clock.entryTime())
 		owed, err := d.approve(bill, e)
+		if err == nil && bill.Refund != (protocol.SpendID{}) && !d.config.Light {
+			err = d.consult(func(t *sales.Table) {
+				left, _ := d.refunds(t, bill.Refund) // approve has checked it
+				e.Ref, paid.Whole = cmp.Or(e.Ref, t.RefundRef(bill.Refund)), left.Rest.Amount == e.Amount
+			})
+		}
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
 			e.GrantedAt = d.grantedAt(&e)
 			paid.Short = bill.Room > 0 && len(d.log.from(d.Grant.Tip).data) > max(bill.Room, protocol.MaxStretchBytes)

@@ -26,16 +26,16 @@ func (a Account) DraftRefundAs(name device.Name, original protocol.SpendID, amou
 	earlier, found, err := a.Device.PaidAs(name)
 	if err == nil && !found {
 		return fresh, refusal
-	} else if err == nil && amount == 0 && a.leftSome(earlier, original) {
-		err = protocol.Errorf(device.NameUsed, "nothing was paid: entry %d has that name, and was for %s, which is not all that was left; give the rest a new name", earlier.Seq, earlier.Amount)
+	} else if err == nil && amount == 0 && !a.leftNothing(earlier, original) {
+		err = protocol.Errorf(device.NameUsed, "nothing was paid: entry %d has that name, and was for %s, which is not known to be all that was left; give any rest a new name", earlier.Seq, earlier.Amount)
 	}
 	return Draft{Bill: device.Bill{To: earlier.To, Amount: cmp.Or(amount, earlier.Amount), Refund: original}}, err
 }
 
-// leftSome reports whether one of the device's refunds is known to have left some of its original.
-func (a Account) leftSome(refund device.Paid, original protocol.SpendID) bool {
+// leftNothing reports whether one of the device's refunds is known to have paid back all the rest of its original.
+func (a Account) leftNothing(refund device.Paid, original protocol.SpendID) bool {
 	now, err := a.Device.Refunds(original)
-	return err == nil && (now.Rest.Amount > 0 || now.Last > refund.Seq)
+	return refund.Whole || err == nil && now.Rest.Amount == 0 && now.Last <= refund.Seq
 }
 
 // Refund is DraftRefundAs and Pay.

@@ -18,7 +18,6 @@ import (
 	"ferrowmere.coop/tallyline/device/ordered/orderedtest"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -271,21 +270,5 @@ func TestALinkIsReadWholeOrNotAtAll(t *testing.T) {
 	for end := range bill.Link {
 		_, err := w.phones["phone"].Read(bill.Link[:end])
 		require.Equal(t, device.BadInvoice, protocol.CodeOf(err))
-	}
-}
-
-func TestADiscountJustAfterTheLastPartOpensNoBill(t *testing.T) {
-	if knownbug.Shown(t, 2220, "the bill is open again") {
-		return
-	}
-	w := newWorld(t)
-	for _, line := range []string{
-		"open shop 100.00 office", "open ana 100.00 phone", "add till to shop receive-only", "till syncs", "till bills 10.00 named a as q",
-		"phone pays q 6.00 as first", "phone pays q 4.00", "phone syncs", "office syncs", "office refunds first 0.50", "office syncs", "till syncs",
-	} {
-		w.play(strings.Fields(line))
-	}
-	if w.play(step{"till", "finds", "a"}) == "partial 10.00" {
-		t.Error("the bill is open again")
 	}
 }

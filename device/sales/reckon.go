@@ -154,9 +154,11 @@ func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
 	}
 }
 
-// confirmedBefore goes by when a refund was made too, since it may have been confirmed much later.
+// confirmedBefore reports whether a payment came before a refund was made, which may be long before that was confirmed.
+// If the refund does not say, only its date can. That rests on two clocks, so it must leave no doubt.
 func (p Transfer) confirmedBefore(refund *Sale) bool {
-	return p.line != Line{} && p.line.Stamp.Height <= refund.Line.Stamp.Height && p.line.At.Std().Unix() < refund.Time
+	return p.line != Line{} && p.line.Stamp.Height <= refund.Line.Stamp.Height &&
+		(refund.Ref == ofAPaidBill || p.line.At.Add(ShowWithin).Std().Unix() < refund.Time)
 }
 
 // covered reports whether the bill is paid, if the payments that are pending turn out to be good.

@@ -71,6 +71,22 @@ func (t *Table) Refundable(id protocol.SpendID) (r Refundable, err error) {
 	return r, nil
 }
 
+// ofAPaidBill is the reference of a refund whose maker knew that a bill in parts was paid. The ledger's order cannot
+// tell the bill's till that, since a refund that was made before the last part may be confirmed after it.
+const ofAPaidBill = "of a paid bill"
+
+// RefundRef returns the reference for a refund of a payment, which is nearly always empty.
+func (t *Table) RefundRef(original protocol.SpendID) string {
+	payment, err := t.Refundable(original)
+	if till := TillOf(payment.Ref); err != nil || till == 0 || till == t.Device {
+		return ""
+	}
+	if sum := tally(t.lessRefunds(believed(t.income(FirstRef(payment.Ref)), 0)), 0); sum.Parts > 1 && sum.Paid >= sum.Asked {
+		return ofAPaidBill
+	}
+	return ""
+}
+
 // NoteRefund has the bill of a payment reviewed, now that the device has refunded it. Until a sync, only the log has that refund.
 func (t *Table) NoteRefund(original protocol.SpendID) {
 	for s := range t.under(spendKey(byNumber, original)...) {

@@ -10,6 +10,6 @@ Found by: a model that tested the clients, and one that checked a record of clie
 
 **Fix.** A refund of all fails with `name_used` if the earlier one left some. The name is looked up last.
 
-**Cost.** None was seen. Once the original has left the device's window it can no longer be refunded, and the device then repeats the earlier answer, with its amount.
+**Cost.** The name now keeps whether its refund was of all, since the original may leave the device's window. Version 2 did not keep that. So once the original has left, one of its refunds is repeated only if it is given its amount.
 
-**Tests.** `TestEqualRefundsAtOnceBothGetTheOneAnswer`, and the transcript "The name of a part's refund is not that of a whole one".
+**Tests.** `TestEqualRefundsAtOnceBothGetTheOneAnswer`, and the transcripts "The name of a part's refund is not that of a whole one" and "The name of a refund says whether it was of all, even once the payment has left the window".

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: a model that tested the clients.
 
@@ -8,10 +8,13 @@ Found by: a model that tested the clients.
 
 **Cause.** The till judged a refund by the payments that it had heard of by then.
 
-**Fix.** It replays other devices' refunds in the ledger's order, and counts as earlier only the payments that were confirmed before a refund was made. A first try went by the refund's confirmation alone, and so confirmed a bill whose main part had been paid back with no signal.
+**Fix.** It replays other devices' refunds in the ledger's order. A device that refunds a part of another till's bill, and knows that bill to be paid, says so in the refund's reference. Any other refund is of a bill that its maker took to be unpaid, and must be paid again, unless it is dated over ten minutes after the last part.
 
-**Left.** A refund's date is in whole seconds, and may be up to 29 s early. A discount that is given so soon after the last part still leaves the bill `partial`.
+| Earlier try | What was wrong |
+|---|---|
+| Go by when the refund was confirmed | It confirmed a bill whose main part had been paid back with no signal. |
+| Compare the refund's date with the last part's | A date is in whole seconds, so a quick discount left the bill `partial`. And an idle committee dates a block up to 29 s early, so a part that was paid back just before the last one confirmed the bill. |
 
-**Cost.** A bill in parts looks up its refunds twice.
+**Cost.** Such a refund has the reference "of a paid bill" in both statements. A bill in parts looks up its refunds twice.
 
-**Tests.** `TestADiscountJustAfterTheLastPartOpensNoBill` shows what is left. The transcripts "A discount opens no bill, though a till hears of it together with the parts" and "But a part that was paid back before the rest came must be paid again".
+**Tests.** The five transcripts from "A discount opens no bill, though a till hears of it together with the parts" on, in `member/testdata/refunds.txt`.
