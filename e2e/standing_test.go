@@ -44,7 +44,8 @@ func TestAMemberIsToldThatStandingOrdersEndWithTheirDeviceAndWhatIsPaidAlready(t
 	w.member("shop", "100", "till", "laptop")
 	mill := w.member("mill", "0")
 	w.do("pay --device till %s 6 --fetch --timeout 1h", mill)
-	w.says(w.text("standing add --device till --every month --id barn %s 6 --json", mill), "paid_lately")
+	w.says(w.refused("seems_repeated", "standing add --device till --every month --id barn %s 6", mill).Message, "--anyway")
+	w.says(w.text("standing add --device till --every month --id barn %s 6 --anyway --json", mill), "paid_lately")
 	w.says(w.text("device retire --device till"), `Its standing order "barn" has ended`)
 	w.says(w.text("device add CHARTER --recovery shop.key --device new --replace all"), "standing orders")
 }

@@ -3,7 +3,6 @@ package member_test
 import (
 	"context"
 	"errors"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,9 +17,7 @@ import (
 )
 
 func (w *world) household() {
-	for _, line := range []string{"open shop 100.00 till", "open ana 100.00 phone tablet", "till requests 9.00 as q"} {
-		w.play(strings.Fields(line))
-	}
+	w.plays("open shop 100.00 till", "open ana 100.00 phone tablet", "till requests 9.00 as q")
 }
 
 func (w *world) payOver(nodes client.Transport, p *phone) error {
@@ -70,7 +67,7 @@ func TestALiarCannotUseUpTheTimeForAskingAboutARequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)
 		w.household()
-		w.play(strings.Fields("phone pays q online"))
+		w.plays("phone pays q online")
 		fixture.WantCode(t, w.payOver(boastful{clienttest.Nodes{Committee: w.live}}, w.phones["tablet"]), device.AlreadyPaid)
 	})
 }

@@ -34,3 +34,43 @@ func (a Account) OrderRepeats(s sales.Schedule, zone *time.Location) *sales.Paym
 	})
 	return found
 }
+
+// periodCovered returns the time from which a like payment is taken to be for an order's first period. If the member has chosen
+// a later first day, that is only half a period before it, since the last period's payment may have been late.
+func periodCovered(s *sales.Standing, now protocol.Time) protocol.Time {
+	first, _ := time.ParseInLocation(time.DateOnly, s.First, time.FixedZone("", s.Zone)) // draftOrder has checked it
+	since := s.PeriodBefore(first)
+	if s.First > s.DateAt(now) {
+		since = since.Add(first.Sub(since) / 2)
+	}
+	return protocol.TimeOf(since)
+}
+
+// paidLike returns the account's last payment since a time that has an order's note, or its amount and no other note. It passes over one device's.
+func paidLike(t *sales.Table, s *sales.Standing, since protocol.Time, but protocol.DeviceID) *sales.Payment {
+	if since == 0 || since > t.Wall {
+		return nil
+	}
+	return t.LastPaid(s.To, since, func(p *sales.Payment) bool {
+		if p.Refund || p.Request != "" || p.Spend.Device == but {
+			return false
+		} else if p.Note != "" && s.Ref != "" {
+			return p.Note == s.Ref
+		}
+		return p.Amount == s.Amount
+	})
+}
+
+// checkNotTwice refuses a new order that seems to pay what is paid, or what another order will pay.
+func checkNotTwice(t *sales.Table, s *sales.Standing, others []sales.Standing) error {
+	for _, o := range others {
+		overlap := o.Next != "" && (o.Last == "" || s.First <= o.Last) && (s.Last == "" || o.Next <= s.Last)
+		if overlap && o.To == s.To && o.Amount == s.Amount && o.Ref == s.Ref && o.Every == s.Every {
+			return protocol.Errorf(device.SeemsRepeated, "nothing was added: the standing order %q pays just the same", o.ID)
+		}
+	}
+	if p := paidLike(t, s, s.Wary, 0); p != nil {
+		return protocol.Errorf(device.SeemsRepeated, "nothing was added: payment %s, of %s on %s, seems to cover the order's first %s", p.ID, p.Amount, s.DateAt(protocol.Time(p.Time)), s.Every)
+	}
+	return nil
+}

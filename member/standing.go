@@ -25,7 +25,18 @@ const MaxStanding = 100
 
 // Order gives the device a standing order, whose dates are in a zone. With no first day, it starts today.
 // The same again changes nothing, and another under its ID fails with device.NameUsed. It needs no network.
+// It fails with device.SeemsRepeated if the order seems to pay a period twice. If only a later sync shows that, the order waits with that code.
 func (a Account) Order(s sales.Schedule, zone *time.Location) (order sales.Standing, repeated bool, err error) {
+	a.Device.Together(func(d *device.Device) { order, repeated, err = Account{d}.order(s, zone, true) })
+	return order, repeated, err
+}
+
+// OrderAnyway is Order for a member who knows of the other payments.
+func (a Account) OrderAnyway(s sales.Schedule, zone *time.Location) (order sales.Standing, repeated bool, err error) {
+	return a.order(s, zone, false)
+}
+
+func (a Account) order(s sales.Schedule, zone *time.Location, wary bool) (order sales.Standing, repeated bool, err error) {
 	if err := a.checkPayable(s); err != nil {
 		return order, false, err
 	}
@@ -33,16 +44,30 @@ func (a Account) Order(s sales.Schedule, zone *time.Location) (order sales.Stand
 	if err != nil {
 		return order, false, err
 	}
+	skipsFirst := wary && a.hasPaidFirstDay(s, zone)
 	order, err = a.Device.EditStanding(s.ID, func(t *sales.Table, order *sales.Standing) (err error) {
 		if repeated = order.ID != ""; !repeated {
 			*order, err = draftOrder(t, s, zone, len(others))
-			t.Vouch(order)
+			if t.Vouch(order); err != nil || !wary {
+				return err
+			} else if !skipsFirst {
+				order.Wary = periodCovered(order, t.Now)
+			}
+			err = checkNotTwice(t, order, others)
 		} else if s.ID, s.First = order.ID, cmp.Or(s.First, order.First); s != order.Schedule {
 			err = protocol.Errorf(device.NameUsed, "this device has another standing order called %q; cancel that one first, or choose a new name", s.ID)
 		}
 		return err
 	})
 	return order, repeated, err
+}
+
+// hasPaidFirstDay reports whether an earlier order of the same name has, so that a new one will not.
+func (a Account) hasPaidFirstDay(s sales.Schedule, zone *time.Location) bool {
+	today, err := device.FromTable(a.Device, func(t *sales.Table) string { return t.Now.Std().In(zone).Format(time.DateOnly) })
+	first := Instalment{ID: s.ID, To: s.To, Day: cmp.Or(s.First, today)}
+	_, found, refusal := a.Device.PaidAs(first.name())
+	return found && cmp.Or(err, refusal) == nil
 }
 
 // CheckOrder says why Order would refuse a new standing order, if it would.
@@ -88,7 +113,7 @@ func (a Account) CancelStanding(id string) error {
 	return a.editStanding(id, func(_ *sales.Table, s *sales.Standing) { *s = sales.Standing{} })
 }
 
-// ResumeStanding lets one go on after sales.NeedsReview or sales.Bounced.
+// ResumeStanding lets one go on after sales.NeedsReview, sales.Bounced or device.SeemsRepeated.
 func (a Account) ResumeStanding(id string) error { return a.editStanding(id, (*sales.Table).Vouch) }
 
 func (a Account) editStanding(id string, edit func(*sales.Table, *sales.Standing)) error {
@@ -199,13 +224,17 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 			})
 		}
 		var bills []device.Bill
-		var vouched bool
+		var waitsFor protocol.Code
 		refusal = ifNext(func(t *sales.Table, s *sales.Standing) {
-			bills, vouched = []device.Bill{{To: s.To, Amount: s.Amount, Ref: s.Ref}}, t.Vouched(s)
+			if bills = []device.Bill{{To: s.To, Amount: s.Amount, Ref: s.Ref}}; !t.Vouched(s) {
+				waitsFor = sales.NeedsReview
+			} else if paidLike(t, s, s.Wary, t.Device) != nil {
+				waitsFor = device.SeemsRepeated
+			}
 		})
 		if refusal != nil || bills == nil {
 			return
-		} else if refusal = protocol.Errorf(sales.NeedsReview, "the order must be reviewed"); vouched {
+		} else if refusal = protocol.Errorf(waitsFor, "the order must be reviewed"); waitsFor == protocol.OK {
 			refusal = one.pay(d, bills)
 		}
 		if refusal == nil {
@@ -217,13 +246,17 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 	return refusal
 }
 
-// pay names the payment for its order, payee and day, and for how many before it came back.
-func (one *Instalment) pay(d *device.Device, bills []device.Bill) error {
+// name is made of the payment's order, payee and day, and of how many before it came back.
+func (one *Instalment) name() device.Name {
 	name := fmt.Sprintf("\x00standing %q %s %s", one.ID, one.To, one.Day)
 	if one.try.Earlier > 0 {
 		name += fmt.Sprint(" ", one.try.Earlier)
 	}
-	earlier, found, err := d.PaidAs(device.Name{Text: name, Uncased: true})
+	return device.Name{Text: name, Uncased: true}
+}
+
+func (one *Instalment) pay(d *device.Device, bills []device.Bill) error {
+	earlier, found, err := d.PaidAs(one.name())
 	switch code := protocol.CodeOf(err); {
 	case code == device.Bounced: // an earlier order of this name made it
 		one.try.Earlier++
@@ -234,7 +267,7 @@ func (one *Instalment) pay(d *device.Device, bills []device.Bill) error {
 	case err != nil:
 		return err
 	}
-	saved, err := d.PayBatch(name, bills)
+	saved, err := d.PayBatch(one.name().Text, bills)
 	if err == nil {
 		one.Seq, one.try.Seq = saved.Payments[0].Seq, saved.Payments[0].Seq
 	}

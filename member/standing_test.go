@@ -3,6 +3,7 @@ package member_test
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +22,14 @@ import (
 func (w *world) stand(p *phone, s step) (said []string, err error) {
 	switch s[1] {
 	case "orders":
-		_, repeated, err := p.Order(sales.Schedule{ID: s.after("named"), To: cmp.Or(w.accounts[s[2]], protocol.AccountID(len(w.accounts)+1)), Amount: s.amount(), Every: s.after("every")}, time.UTC)
+		add, first := p.Order, ""
+		if slices.Contains(s, "anyway") {
+			add = p.OrderAnyway
+		}
+		if later, err := time.ParseDuration(s.after("after")); err == nil {
+			first = w.live.Now().Add(later).UTC().Format(time.DateOnly)
+		}
+		_, repeated, err := add(sales.Schedule{First: first, ID: s.after("named"), To: cmp.Or(w.accounts[s[2]], protocol.AccountID(len(w.accounts)+1)), Amount: s.amount(), Every: s.after("every")}, time.UTC)
 		return []string{map[bool]string{true: "repeated"}[repeated && err == nil]}, err
 	case "stops":
 		return nil, p.CancelStanding(s[2])
@@ -76,7 +84,7 @@ func TestABadStandingOrderIsRefused(t *testing.T) {
 	refuses(protocol.Malformed, func(s *sales.Schedule) { s.ID = "" })
 	require.Empty(t, fixture.Must(office.Standing()))
 	for i := range member.MaxStanding {
-		refuses(protocol.OK, func(s *sales.Schedule) { s.ID = fmt.Sprint(i) })
+		refuses(protocol.OK, func(s *sales.Schedule) { s.ID, s.Ref = fmt.Sprint(i), fmt.Sprint(i) })
 	}
 	refuses(protocol.TooLarge, func(*sales.Schedule) {})
 }

@@ -41,6 +41,8 @@ No other device knows of the order, so run "tallyline sync" daily, or "tallyline
 	cmd.Flags().StringVar(&s.First, "first", "", "the `DATE` of the first payment, like 2027-02-01 (default today)")
 	cmd.Flags().StringVar(&s.Last, "last", "", "pay for no `DATE` after this one")
 	cmd.Flags().StringVar(&s.Ref, "ref", "", "a short `TEXT` for both statements")
+	// --anyway is off so that an order that is set up again does not pay a period twice. Turn it on for a second, equal debt.
+	anyway := cmd.Flags().Bool("anyway", false, "add it even if an equal order, or a recent payment, seems to cover its first period")
 	cli.Require(cmd, "id", "every")
 	return offline(cmd, func(d *device.Device, args []string) (_ cli.Result, err error) {
 		if s.To, err = protocol.ParseAccount(args[0]); err != nil {
@@ -50,7 +52,13 @@ No other device knows of the order, so run "tallyline sync" daily, or "tallyline
 		}
 		own := member.Account{Device: d}
 		var added standingAdded
-		if added.Standing, added.Repeated, err = own.Order(s, time.Local); err == nil && !added.Repeated {
+		add := own.Order
+		if *anyway {
+			add = own.OrderAnyway
+		}
+		if added.Standing, added.Repeated, err = add(s, time.Local); protocol.CodeOf(err) == device.SeemsRepeated {
+			return nil, fmt.Errorf("%w; start this order later with --first, or give --anyway if both are owed", err)
+		} else if err == nil && !added.Repeated {
 			if earlier := own.OrderRepeats(added.Schedule, time.Local); earlier != nil {
 				added.PaidLately = earlier.ID
 			}
@@ -113,10 +121,11 @@ func (s standingOrders) Text(w io.Writer) {
 }
 
 var whyUnpaid = map[protocol.Code]string{
-	protocol.OK:        "`tallyline sync` pays it",
-	protocol.OverGrant: "this device could not get the credit, and `tallyline balance` shows why; each sync tries again",
-	sales.Bounced:      "no member had the payee's number, so the payment came back; `tallyline standing cancel` the order, or `resume` it if the number is right",
-	sales.NeedsReview:  "the committee has lost records since it was added; check the order and its payee, and then `tallyline standing resume` or `cancel` it",
+	protocol.OK:          "`tallyline sync` pays it",
+	protocol.OverGrant:   "this device could not get the credit, and `tallyline balance` shows why; each sync tries again",
+	sales.Bounced:        "no member had the payee's number, so the payment came back; `tallyline standing cancel` the order, or `resume` it if the number is right",
+	device.SeemsRepeated: "another device seems to have paid its first period; `tallyline standing cancel` it and add it with a later --first, or `resume` it if both are owed",
+	sales.NeedsReview:    "the committee has lost records since it was added; check the order and its payee, and then `tallyline standing resume` or `cancel` it",
 }
 
 func printOverdue(w io.Writer, orders []sales.Standing) {

@@ -54,6 +54,8 @@ type Standing struct {
 	Schedule
 	Zone  int   `json:"-"` // of its dates, in seconds east of UTC
 	Tries []Try `json:"-"` // by day, for each whose payment has come back or still may
+	// Wary, if set, is a time from which a like payment by another device makes the first payment wait for a review.
+	Wary protocol.Time `json:"-"`
 
 	done    int           // how many of its days have had a payment
 	failure protocol.Code // why the last try made none
@@ -86,6 +88,7 @@ func (s *Standing) Walk(c *codec.Codec) {
 	codec.Signed(c, &s.Amount)
 	codec.Signed(c, &s.done, &s.Zone)
 	codec.Number(c, &s.epoch)
+	codec.Signed(c, &s.Wary)
 	codec.List(c, &s.Tries, math.MaxInt32, func(try *Try, c *codec.Codec) {
 		codec.Signed(c, &try.Day, &try.Earlier)
 		codec.Number(c, &try.Seq)
@@ -144,7 +147,7 @@ func (s *Standing) bounced() bool {
 
 // Vouch notes that the member has just given or reviewed an order.
 func (t *Table) Vouch(s *Standing) {
-	s.epoch, s.failure = t.Epoch, protocol.OK
+	s.epoch, s.failure, s.Wary = t.Epoch, protocol.OK, 0
 	for i, try := range s.Tries {
 		s.Tries[i].reviewed = try.Refusal != protocol.OK
 	}
@@ -157,7 +160,7 @@ func (t *Table) Vouched(s *Standing) bool {
 
 // Paid records a payment that DueBy asked for. Its Seq is 0 if an earlier order made it.
 func (s *Standing) Paid(try Try) {
-	s.done, s.failure = max(s.done, try.Day+1), protocol.OK
+	s.done, s.failure, s.Wary = max(s.done, try.Day+1), protocol.OK, 0
 	if i := slices.IndexFunc(s.Tries, func(old Try) bool { return old.Day == try.Day }); i >= 0 {
 		s.Tries[i] = try
 	} else {

@@ -10,6 +10,6 @@ Found by: the model that fixed [1083](1083-a-printed-price-is-not-checked.md).
 
 **Fix.** The till numbers a note that it has printed with another price, as in "#2 Fare". Every released wallet copies that.
 
-**Cost.** The note must have room for the number, and a code with a price cannot be made while the disk is full. Nothing can mend codes that are already printed: release 1.0.0 kept no prices, and a payment does not say which of two equal notes it copied. Those must be printed again.
+**Cost.** The note must have room for the number, and a code with a price cannot be made while the disk is full. Codes that were printed earlier are [2424](2424-old-printed-codes-share-their-prices.md).
 
 **Test.** The transcript "Printed codes with one note are each held to their own price".

@@ -50,7 +50,11 @@ func (w *Wallet) AddStanding(_ context.Context, o Ordering) (None, error) {
 	if now, added, err := w.overlap(o.schedule()); err != nil || !added && now != o.Despite {
 		return None{}, cmp.Or(err, protocol.Errorf(AskAgain, "nothing was added: the order may pay what is paid already"))
 	}
-	_, _, err := w.own.Order(o.schedule(), time.Local)
+	add := w.own.Order
+	if o.Despite != (Overlap{}) {
+		add = w.own.OrderAnyway
+	}
+	_, _, err := add(o.schedule(), time.Local)
 	return None{}, err
 }
 

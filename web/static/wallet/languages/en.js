@@ -218,7 +218,7 @@ export default {
     see: "See the order",
     notPaid: (amount, name, date) => `Your standing order of ${amount} to ${name}, due on ${date}, is not paid yet.`,
     needsSignal: "It is paid once this device is up to date.",
-    why: { over_grant: "This device could not get enough spending money. It keeps trying, so do not pay it by hand too.", bounced: "No member had that account number, so the money came back. Check the number.", needs_review: "Some records have been lost since you set it up. Check the order and its account number." },
+    why: { over_grant: "This device could not get enough spending money. It keeps trying, so do not pay it by hand too.", bounced: "No member had that account number, so the money came back. Check the number.", seems_repeated: "Another of your devices may have paid this already. Look in your history. If it has, stop this order and set it up from a later day.", needs_review: "Some records have been lost since you set it up. Check the order and its account number." },
     endsHere: "Its standing orders stop too. Set them up again on another device.",
   },
 

@@ -218,7 +218,7 @@ export default {
     see: "Ver el pago periódico",
     notPaid: (amount, name, date) => `Tu pago periódico de ${amount} a ${name}, del ${date}, aún no se ha hecho.`,
     needsSignal: "Se hará cuando este dispositivo se actualice.",
-    why: { over_grant: "Este dispositivo no ha conseguido dinero para gastar suficiente. Sigue intentándolo, así que no lo pagues también a mano.", bounced: "Nadie tenía ese número de cuenta, así que el dinero ha vuelto. Revisa el número.", needs_review: "Se han perdido registros desde que lo creaste. Revisa el pago y su número de cuenta." },
+    why: { over_grant: "Este dispositivo no ha conseguido dinero para gastar suficiente. Sigue intentándolo, así que no lo pagues también a mano.", bounced: "Nadie tenía ese número de cuenta, así que el dinero ha vuelto. Revisa el número.", seems_repeated: "Puede que otro de tus dispositivos ya lo haya pagado. Mira tu historial. Si es así, detén este pago y créalo con una fecha posterior.", needs_review: "Se han perdido registros desde que lo creaste. Revisa el pago y su número de cuenta." },
     endsHere: "Sus pagos periódicos también terminan. Créalos de nuevo en otro dispositivo.",
   },
 

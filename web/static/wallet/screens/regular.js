@@ -70,7 +70,7 @@ function details(order) {
   return [
     isLate(order) && notice("warn", whyLate(order)),
     summary(order),
-    ["needs_review", "bounced"].includes(order.why) && form({ label: t.regular.resume, submit: () => change("resumeStanding", { id }).then(syncSoon) }),
+    ["needs_review", "bounced", "seems_repeated"].includes(order.why) && form({ label: t.regular.resume, submit: () => change("resumeStanding", { id }).then(syncSoon) }),
     form({ label: t.regular.stop, style: "", submit: () => change("cancelStanding", { id }).then(() => go("regular")) }),
   ];
 }

@@ -1,0 +1,19 @@
+Status: open
+
+Found by: the model that fixed [2223](2223-a-name-check-goes-by-an-old-name.md).
+
+# 2425: A wallet shows a payee's old name after a correction
+
+**How it shows.** The stewards correct a payee's name. A wallet that knew the old one goes on showing it as attested, even on the payee's new request, until a sync brings another payment to or from that payee. A typed name is always checked with the committee.
+
+**Cause.** Names come only with the statement's lines.
+
+**What was considered.**
+
+| Way | Why not |
+|---|---|
+| Prefer the name on a request | A name card has no date, so a code that was printed before the correction would bring the old name back. |
+| Check the kept name before each payment | An account has about 20 checks a day, which it needs for typed numbers. |
+| Have each sync bring the corrections | It needs a new field under new rules, and a way to tell an account only of its own payees. A wallet with no signal would still show the old name. |
+
+**Test.** `TestADeviceThatHasSyncedShowsAPayeesCorrectedName`, which is expected to fail.
