@@ -36,8 +36,8 @@ func TestLong_ABusyTillsCommandsDoNotHoldItsWholeHistoryInMemory(t *testing.T) {
 	shop := w.member("shop", "100.00", "till")
 	w.member("farm", "100.00", "phone")
 	request := w.do("request --device till 10.00").Request
-	w.text("receive --device till %s", w.do("pay --device phone %s 4.00 --part"+noSignal, request).Receipt)
-	second := w.do("pay --device phone %s 6.00 --part"+noSignal, request).Receipt
+	w.text("receive --device till %s", w.do("pay --device phone %s 4.00 --part", request).Receipt)
+	second := w.do("pay --device phone %s 6.00 --part", request).Receipt
 	refund := fmt.Sprintf("refund --device till %d:1", w.do("status --device phone").Device)
 	w.addBusyDays("till", shop, 30)
 	for _, line := range []string{"status --device till", "payments --device till", "receive --device till " + second, refund} {

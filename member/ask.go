@@ -14,24 +14,42 @@ import (
 // Only the committee can tell one of an account's devices that another has paid a request.
 // So a device with signal asks it before paying a single request, in any form, and tells it afterwards.
 
-// counterPatience is how long a silent committee may keep a payer who may be standing at a counter.
-const counterPatience = 3 * time.Second
+// A payer who may be standing at a counter waits at most askAtCounter for the committee's word, and allAtCounter with the confirmation.
+const askAtCounter, allAtCounter = time.Second, 1300 * time.Millisecond
 
+func (d Draft) atCounter() bool { return !d.Afar && d.Patience == 0 }
+
+// patience is for each answer.
 func (d Draft) patience() time.Duration {
-	if d.Afar {
-		return cmp.Or(d.Patience, client.FetchTimeout)
+	if d.atCounter() {
+		return askAtCounter * 7 / 10
 	}
-	return cmp.Or(d.Patience, counterPatience)
+	return cmp.Or(d.Patience, client.FetchTimeout)
 }
 
-// Ask asks the committee whether any of the account's devices has paid a single request, brings
+// shares reports whether another device may be given the same request. A link may be paid long after one has been added.
+func (a Account) shares(d Draft) bool {
+	if d.Afar || !d.Single {
+		return d.Afar
+	}
+	heard, _ := a.Device.LastHeard() // a device that cannot tell must ask
+	return heard.Account == nil || a.hasOtherPayers()
+}
+
+// Ask asks the committee whether another of the account's devices has paid a single request, unless there is none. It brings
 // the draft up to date, and reports whether the committee answered. It gives up at once if no node can be reached.
 func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered bool) {
-	if d.asked = true; !d.Single {
+	if d.asked = true; !a.shares(*d) {
 		return false
 	}
+	began := time.Now()
+	if d.atCounter() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, askAtCounter)
+		defer cancel()
+	}
 	d.answered = c.IfSignal(ctx, func(ctx context.Context, c *client.Client) error { return a.fetchParts(ctx, c, *d) }) == nil
-	d.answered = a.weigh(d) == nil && d.answered
+	d.answered, d.waited = a.weigh(d) == nil && d.answered, time.Since(began)
 	return d.answered
 }
 
@@ -94,10 +112,14 @@ func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) erro
 // Tell has the payment of a single request confirmed, since until then the account's other devices cannot know of it. It fails as HandOver does.
 // Only a link's payer also waits for a refill.
 func (a Account) Tell(ctx context.Context, c *client.Client, d Draft, paid *Paid) error {
-	if !d.Single {
+	if !a.shares(d) {
 		return nil
 	}
-	ctx, cancel := client.Patiently(ctx, d.patience())
+	within, limit := client.Patiently, d.patience()
+	if d.atCounter() { // A node goes on with a command whose sender has stopped waiting.
+		within, limit = context.WithTimeout, allAtCounter-min(d.waited, askAtCounter)
+	}
+	ctx, cancel := within(ctx, limit)
 	defer cancel()
 	if d.Afar {
 		return c.IfSignal(ctx, func(ctx context.Context, c *client.Client) error { return a.HandOver(ctx, c, paid) })

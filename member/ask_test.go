@@ -12,6 +12,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -34,19 +35,17 @@ func (stalled) Submit(ctx context.Context, _ protocol.Node, _ []byte, _ uint32) 
 }
 
 func TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly(t *testing.T) {
-	for network, delay := range map[string]time.Duration{"down": 0, "hanging": 3 * time.Second, "stalled": 3 * time.Second} {
+	for network, delay := range map[string]time.Duration{"down": 0, "hanging": 700 * time.Millisecond, "slow": time.Second, "stalled": 1300 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t)
 			w.household()
-			nodes := clienttest.Nodes{Committee: w.live}
-			if network != "stalled" {
-				nodes.Link = func(ctx context.Context, _ protocol.Node, _ []byte, _ func()) error {
-					if network == "hanging" {
-						<-ctx.Done()
-					}
+			nodes := clienttest.Nodes{Committee: w.live, Link: func(ctx context.Context, _ protocol.Node, _ []byte, deliver func()) error {
+				if network == "down" {
 					return errors.New("no signal")
 				}
-			}
+				deliver()
+				return throttle.Sleep(ctx, map[string]time.Duration{"hanging": time.Hour, "slow": 600 * time.Millisecond}[network])
+			}}
 			began := time.Now()
 			require.NoError(t, w.payOver(stalled{nodes}, w.phones["phone"]), network)
 			require.Equal(t, delay, time.Since(began), network)

@@ -54,3 +54,15 @@ func TestADeviceThatHasSyncedShowsAPayeesCorrectedName(t *testing.T) {
 		t.Error("it shows the old name")
 	}
 }
+
+func TestADeviceThatHasNotHeardOfASecondDoesNotPayWhatThatHasPaid(t *testing.T) {
+	if knownbug.Shown(t, 2426, "the request was paid twice") {
+		return
+	}
+	w := newWorld(t)
+	require.Empty(t, w.plays("open shop 100.00 till", "open ana 100.00 phone", "till pays ana 50.00", "till syncs",
+		"add tablet to ana", "tablet syncs", "till requests 9.00 as q", "tablet pays q online"))
+	if w.plays("phone pays q online") == "" {
+		t.Error("the request was paid twice")
+	}
+}

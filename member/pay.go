@@ -24,11 +24,12 @@ type Draft struct {
 	// NoteCut says that the request has a longer note than its payment has room for. The member must be told.
 	NoteCut bool
 	Afar    bool // it came as a Link
-	// Patience, if set, is how long Ask and Tell wait for each answer.
+	// Patience, if set, is how long Ask and Tell wait for each answer. Otherwise only a link's payer waits much over a second in all.
 	Patience time.Duration
 
-	asked, answered bool // Ask has been called, and has had the committee's word
-	unheard         bool // see Unheard
+	asked, answered bool          // Ask has been called, and has had the committee's word
+	unheard         bool          // see Unheard
+	waited          time.Duration // in Ask
 }
 
 // Read drafts the payment that a payto URI or a Link asks for. That of a standing request has its note and till as the reference. It needs no network.

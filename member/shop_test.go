@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,7 +57,7 @@ func (w *world) trade(p *phone, s step) (said []string, err error) {
 		}
 	case "opens", "offers":
 		draft := fixture.Must(p.Read(w.requests[s[2]].Text))
-		if slices.Contains(s, "online") {
+		if draft.Patience = time.Hour; slices.Contains(s, "online") {
 			require.True(w, p.Ask(w.Context(), w.client(), &draft))
 		}
 		said = []string{min(draft.Amount, draft.Most).String(), map[bool]string{true: "unsure"}[draft.Unsure]}

@@ -129,7 +129,7 @@ func (w *world) pay(p *phone, s step) (said []string, err error) {
 	}
 	var signal *client.Client
 	if slices.Contains(s, "online") {
-		signal = w.client()
+		signal, draft.Patience = w.client(), time.Hour
 	}
 	paid, err := p.Pay(w.Context(), signal, s.name(), draft)
 	if !paid.Repeated.IsZero() {

@@ -222,8 +222,7 @@ class Story(tills.Story):
                     bill = service.must("bills", order)
                     if how == "open":
                         continue
-                    what = [bill["link"]] if how == "afar" else [bill["request"], "--timeout", "1ns"]  # as with no signal
-                    paid, states[bill["id"]] = w.must(["pay", "--device", phone, *what]), "refunded" if how == "refunded" else "confirmed"
+                    paid, states[bill["id"]] = w.must(["pay", "--device", phone, bill["link" if how == "afar" else "request"]]), "refunded" if how == "refunded" else "confirmed"
                     if how == "afar":
                         w.run(["sync", "--device", phone, "--timeout", "1s"])
                     elif (said := service.call("receipts", {"receipt": paid["receipt"], "bill": bill["id"]})).get("outcome") != "good" and said.get("error") != "already_received":

@@ -9,29 +9,25 @@ import (
 	"ferrowmere.coop/tallyline/member"
 )
 
-// answers notes the request that the command is to pay.
-func (p *payer) answers(request member.Draft) {
+// answers notes the request that the command is to pay. It opens no connection until a node is called.
+func (p *payer) answers(d *device.Device, request member.Draft) (hangUp func()) {
 	if p.request, p.payee = request, request.Payee; p.cmd.Flags().Changed("timeout") {
 		p.request.Patience = time.Duration(p.timeout)
 	}
+	transport := dial.New(dial.Options{})
+	p.committee = client.New(d.Roster(), transport, client.Options{})
+	return func() { transport.Close() }
 }
 
 // ask asks whether that request has been paid.
 func (p *payer) ask(d *device.Device) {
-	withClient(d, func(c *client.Client) { p.answered = member.Account{Device: d}.Ask(p.cmd.Context(), c, &p.request) })
+	p.answered = member.Account{Device: d}.Ask(p.cmd.Context(), p.committee, &p.request)
 }
 
 // tell has its payment confirmed.
-func (p *payer) tell(d *device.Device, saved *device.Paid) (err error) {
+func (p *payer) tell(d *device.Device, saved *device.Paid) error {
 	paid := member.Paid{Paid: *saved}
-	withClient(d, func(c *client.Client) { err = member.Account{Device: d}.Tell(p.cmd.Context(), c, p.request, &paid) })
+	err := member.Account{Device: d}.Tell(p.cmd.Context(), p.committee, p.request, &paid)
 	*saved = paid.Paid
 	return err
-}
-
-// withClient opens no connection unless the job calls a node.
-func withClient(d *device.Device, job func(*client.Client)) {
-	transport := dial.New(dial.Options{})
-	defer transport.Close()
-	job(client.New(d.Roster(), transport, client.Options{}))
 }

@@ -25,10 +25,10 @@ func payCommand() *cobra.Command {
 		Use:   "pay --device DIR (ACCOUNT AMOUNT | REQUEST [AMOUNT] | --batch FILE --id NAME)",
 		Short: "Pay from this device's grant, and show the receipt",
 		Long: `Pay from this device's grant, and show the receipt. It uses the network only with
---name, with --fetch if the payment does not fit, or for a request that is to be paid
-only once: if there is signal, it asks whether that is paid already, and has the
-payment confirmed at once. It waits 3 s for each of those answers, or 6 s for a link,
-unless you give --timeout.
+--name, with --fetch if the payment does not fit, or for a request that another
+of the account's devices could pay too: if there is signal, it asks whether that is
+paid already, and has the payment confirmed at once. It spends about a second on that
+at most, unless the request is a link or you give --timeout.
 
 The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.
@@ -65,7 +65,8 @@ ref. It pays them all or none, and only once under its --id.`,
 		if err != nil {
 			return nil, err
 		}
-		if payer.answers(request); request.NoteCut && *ref == "" {
+		defer payer.answers(d, request)()
+		if request.NoteCut && *ref == "" {
 			payer.noteCutTo = request.Note
 		}
 		asked := request
@@ -169,7 +170,8 @@ type payer struct {
 	id        string
 	fetch     bool
 	request   member.Draft
-	answered  bool // the committee has just answered about it
+	committee *client.Client // for asking about that
+	answered  bool           // the committee has just answered about it
 	timeout   cli.Duration
 }
 

@@ -8,15 +8,15 @@ Found by: a model that reviewed the fixes to bills.
 
 **Cause.** [2012](2012-a-link-is-paid-twice.md) had a device ask the committee only about a link.
 
-**Fix.** `Account.Pay` asks about every single request, and then has its payment confirmed. It gives up as soon as no node can be reached, and after three seconds of silence. What is left is [419](419-two-devices-pay-one-bill.md).
+**Fix.** If the account has another device that can pay, `Account.Pay` asks about any single request, and then has its payment confirmed. It gives up as soon as no node can be reached, and at a counter after a second. What cannot be fixed is [419](419-two-devices-pay-one-bill.md).
 
 | Option | Verdict |
 |---|---|
-| Ask only if the account has another device | The device may not have heard of it yet. |
-| Have the payment confirmed only if there is another | A device that is added next would pay again. |
+| Ask even if the account seems to have no other device | It makes every sale wait, for the sake of [2426](2426-a-device-that-knows-of-no-other.md). |
+| Wait three seconds for each answer | Only the service does. A stall with poor signal cannot. |
 | Mark a bill's `request`, and leave a counter's alone | A counter's is paid twice too, and so are all that version 2 has made. |
 | Doubt a new request if there is no answer, as with a link | That would hinder every offline payment at a counter. |
 
-**Cost.** With signal, paying a request takes a read and a confirmation before the receipt shows, and about 300 bytes of the device's budget. On a network that hangs it takes three seconds longer. A device that already knows of the payment asks too.
+**Cost.** On such an account, paying a request with signal takes a read and a confirmation before the receipt shows, and about 300 bytes of the device's budget. That adds at most 1.3 s, or in the service three seconds for each answer that does not come. A connection that is too slow to answer in that time counts as no signal.
 
 **Tests.** `TestTwoDevicesWithSignalPayARequestOnceInAnyForm`, `TestARequestIsAskedAboutAsItIsPaidAndItsPaymentIsConfirmedAtOnce`, `TestTheServiceAndAnotherDevicePayARequestOnce`, `TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly`, `TestALiarCannotUseUpTheTimeForAskingAboutARequest`, and the transcript "So does the payment of a plain request".

@@ -122,6 +122,9 @@ func (s *Service) show(id protocol.SpendID) (shown func()) {
 	}
 }
 
+// requestPatience is longer than a member's, since nobody is waiting at a counter.
+const requestPatience = 3 * time.Second
+
 func (s *Service) pay(c *call) (_ any, err error) {
 	var in struct {
 		ID      string              `json:"id"`
@@ -141,6 +144,9 @@ func (s *Service) pay(c *call) (_ any, err error) {
 	}
 	if err := cmp.Or(member.CheckID(in.ID), err); err != nil {
 		return nil, err
+	}
+	if !draft.Afar {
+		draft.Patience = requestPatience
 	}
 	s.own.Ask(c.Context(), s.Client, &draft)
 	if draft.Amount, err = draft.Payable(member.Offer{Amount: in.Amount, Unattended: true}); err != nil {
