@@ -106,7 +106,7 @@ func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 		view.Names = make(protocol.Names, len(view.Statement.Entries))
 	}
 	var small smallPayments
-	if q.Account < b.accounts.len && b.account(q.Account).small.last > 0 && !b.present().IsSteward(q.Key) {
+	if q.Account < b.accounts.len && b.account(q.Account).small.tooMany[0].last > 0 && !b.present().IsSteward(q.Key) {
 		small = b.account(q.Account).small
 	}
 	otherIn := func(line *protocol.Line) protocol.AccountID {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,8 +19,25 @@ const (
 
 // smallPayments is an account's allowance of them.
 type smallPayments struct {
-	wholeAt     protocol.Time // when it has regained all
-	first, last uint64        // the heights between which it has made too many
+	wholeAt protocol.Time // when it has regained all
+	tooMany [3]heights    // in which it has made too many, newest first
+}
+
+type heights struct{ first, last uint64 }
+
+// exceed notes one more such height. If there is no room for it, the two spans that are closest become one.
+func (s *smallPayments) exceed(height uint64) {
+	spans := append([]heights{{height, height}}, s.tooMany[:]...)
+	if spans[len(spans)-1] != (heights{}) {
+		closest := 0
+		for i := range s.tooMany {
+			if spans[i].first-spans[i+1].last < spans[closest].first-spans[closest+1].last {
+				closest = i
+			}
+		}
+		spans = slices.Replace(spans, closest, closest+2, heights{spans[closest+1].first, spans[closest].last})
+	}
+	copy(s.tooMany[:], spans)
 }
 
 // countSmallPayments counts each payee of a run once, since a week of fares tells only one name.
@@ -39,11 +55,12 @@ func (l *Ledger) countSmallPayments(payer protocol.AccountID, moves []protocol.M
 	if wholeAt := max(s.wholeAt, l.now).Add(smallEvery * protocol.Period(len(payees))); wholeAt <= l.now.Add(smallEvery*smallBurst) {
 		s.wholeAt = wholeAt
 	} else {
-		s.first, s.last = cmp.Or(s.first, l.height), l.height
+		s.exceed(l.height)
 	}
 }
 
 // hidesPayee reports whether a line of the account's own payment tells it no name.
 func (s smallPayments) hidesPayee(line *protocol.Line) bool {
-	return line.Kind == protocol.MovedBySpend && line.Amount < smallPayment && s.first <= line.Height && line.Height <= s.last
+	return line.Kind == protocol.MovedBySpend && line.Amount < smallPayment &&
+		slices.ContainsFunc(s.tooMany[:], func(h heights) bool { return h.first <= line.Height && line.Height <= h.last })
 }

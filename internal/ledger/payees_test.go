@@ -87,3 +87,20 @@ func TestEveryPaymentTellsANameUnderVersion1(t *testing.T) {
 	w := newPayer(t)
 	equal(t, w.learns(w.pays(0, 28, 1)), 28)
 }
+
+func TestTooManyTinyPaymentsTakeNoNameFromThoseSinceTheLastTime(t *testing.T) {
+	w := newPayer(t)
+	batches := [][]p.Line{w.pays(0, 28, 1)}
+	between := w.pays(0, 3, 50)
+	for range 5 {
+		w.pays(0, 1, 1_00)
+	}
+	for range 5 {
+		batches = append(batches, w.pays(0, 28, 1))
+	}
+	w.restart()
+	equal(t, w.learns(between), 3)
+	for _, batch := range batches {
+		equal(t, w.learns(batch), 0)
+	}
+}

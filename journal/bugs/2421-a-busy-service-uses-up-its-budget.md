@@ -1,6 +1,6 @@
 Status: fixed
 
-Found by: a model that tested the clients, by reading.
+Found by: a model, by reading.
 
 # 2421: A service that pays all day uses up its budget of bytes
 
