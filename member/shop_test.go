@@ -273,3 +273,22 @@ func TestALinkIsReadWholeOrNotAtAll(t *testing.T) {
 		require.Equal(t, device.BadInvoice, protocol.CodeOf(err))
 	}
 }
+
+func TestABillWhosePaymentVersionTwoGaveUpOnIsFoundPaid(t *testing.T) {
+	w := newWorld(t)
+	require.Equal(t, "bill.confirmed incoming.confirmed", w.plays("open shop 100.00 office", "open ana 100.00 phone", "add till to shop receive-only", "till window -1", "till syncs", "till listens",
+		"till bills 1.00 named known as q", "till bills 9.00 named paid as q2", "till bills 5.00 named back as q3", "till bills 4.00 named open", "till requests 0.01 printed as fare",
+		"phone pays q", "phone pays fare", "phone syncs", "till syncs", "till tells"))
+	w.plays("phone pays q2", "phone pays q3 as r", "phone syncs", "office syncs", "phone pays fare times 1200", "phone syncs", "office refunds r", "office syncs",
+		"phone pays fare times 150", "phone syncs", "wait 2000h")
+	till := w.phones["till"]
+	fixture.Must(w.client().Exchange(t.Context(), till.Device, client.Plan{Lines: 100, Why: client.Urgent}))
+	require.NoError(t, till.Device.Edit(func(t *sales.Table) { t.Gaps = nil })) // as version 2 did
+	require.Equal(t, "open 0.00", w.plays("till syncs", "till tells", "till finds paid"))
+
+	require.NoError(t, till.Device.Edit((*sales.Table).RecheckBills))
+	require.Equal(t, "bill 9.00 of 9.00", w.plays("till syncs"))
+	require.ElementsMatch(t, []string{"bill.confirmed", "bill.refunded", "outgoing.confirmed"}, strings.Fields(w.plays("till tells")))
+	require.Equal(t, "4.00", w.plays("till awaits"))
+	require.False(t, fixture.Must(till.Summary()).Lacks)
+}

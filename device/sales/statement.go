@@ -31,8 +31,9 @@ type Gap struct {
 	Since, Top uint64
 	Cursor     []byte
 
-	reached Line   // the oldest line above what is still missing
-	next    uint64 // the Key.Number of the next line; they count down, so that rows keep the ledger's order
+	reached  Line   // the oldest line above what is still missing
+	next     uint64 // the Key.Number of the next line; they count down, so that rows keep the ledger's order
+	forBills bool   // see RecheckBills
 }
 
 // gapNumbers are set aside for the lines of one gap.
@@ -45,6 +46,7 @@ func (s *Statement) walk(c *codec.Codec) {
 		codec.Signed(c, &g.Since, &g.Top, &g.next, &g.reached.Stamp.Height)
 		codec.Signed(c, &g.reached.At)
 		codec.Blob(c, &g.Cursor)
+		c.Flag(&g.forBills)
 	})
 }
 
@@ -187,7 +189,10 @@ func (t *Table) Fill(asked Gap, p Page, next []byte) []PaidBill {
 	g := &t.Gaps[at]
 	p.Lines = slices.DeleteFunc(slices.Clone(p.Lines), func(l protocol.Line) bool { return l.Height > g.Top })
 	paid := t.fill(g, p)
-	if g.Cursor = next; len(next) == 0 {
+	if g.Cursor = next; len(next) == 0 || g.forBills && g.reached.At < t.billsSince {
+		if g.forBills {
+			t.dropHeldRefunds()
+		}
 		t.Gaps = slices.Delete(t.Gaps, at, at+1)
 	}
 	t.Tidy()
@@ -198,6 +203,10 @@ func (t *Table) fill(g *Gap, p Page) []PaidBill {
 	first := g.next
 	if n := len(p.Lines); n > 0 {
 		g.next, g.reached = g.next-uint64(n), lineOf(&p.Lines[n-1])
+	}
+	if g.forBills {
+		p.Lines = t.missedOfBills(p)
+		g.next = first - uint64(len(p.Lines))
 	}
 	return t.list(p, first)
 }

@@ -143,6 +143,7 @@ func (t *Table) leaveVersion2() {
 		t.billsSince = min(cmp.Or(t.billsSince, notYet), b.earliestPaid())
 		t.write(key, b.walk)
 	}
+	t.RecheckBills()
 	if h := t.LastHeard(); h.Account != nil {
 		h.Epoch = t.Epoch
 		value, _ := json.Marshal(h) // it has nothing that JSON cannot hold
