@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestAStandingOrderIsPaidOnceBySyncsAndByTheServiceAndSaysIfItIsNot(t *testing.T) {
@@ -48,4 +50,16 @@ func TestAMemberIsToldThatStandingOrdersEndWithTheirDeviceAndWhatIsPaidAlready(t
 	w.says(w.text("standing add --device till --every month --id barn %s 6 --anyway --json", mill), "paid_lately")
 	w.says(w.text("device retire --device till"), `Its standing order "barn" has ended`)
 	w.says(w.text("device add CHARTER --recovery shop.key --device new --replace all"), "standing orders")
+}
+
+func TestAStandingOrdersPaymentIsListedByTheFirstSyncThatSucceeds(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "100", "till")
+	w.do("standing add --device till --every month --id barn %s 6", w.member("mill", "0"))
+	w.eventually("the committee's day to have begun", func() bool {
+		w.failsToPrint("sync --device till --json")
+		return w.do("status --device till").Confirmed > 0
+	})
+	w.says(w.text("sync --device till"), `for the standing order "barn"`)
+	require.NotContains(t, w.text("sync --device till"), "barn")
 }

@@ -58,7 +58,11 @@ func syncCommand() *cobra.Command {
 			why = client.Urgent
 		}
 		r, err := s.refresh(why, nil)
-		standing := member.Account{Device: s.device}.AfterSync(s.ctx, s.Client, &r)
+		own := member.Account{Device: s.device}
+		standing := own.AfterSync(s.ctx, s.Client, &r)
+		if len(standing) > 0 {
+			own.KeepUntold(standing)
+		}
 		if *wait && err == nil {
 			if r, err = s.waitOutRush(r); err != nil {
 				return nil, fmt.Errorf("the device synced, but could not come back for its receipts: %w", err)
@@ -72,8 +76,9 @@ func syncCommand() *cobra.Command {
 		case err != nil && *handIn && r.Settled.Waiting > 0:
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)
 		}
+		bills, standing := untold(cmd, own, r.Bills, standing)
 		result := syncResult{
-			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: untoldBills(cmd, s.device, r.Bills), Standing: standing, Behind: err != nil,
+			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: bills, Standing: standing, Behind: err != nil,
 			Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil && !r.Account.SalesOnly {
@@ -87,23 +92,24 @@ func syncCommand() *cobra.Command {
 	})
 }
 
-// untoldBills lists the paid bills that no sync has printed yet. They count as told only once the command has printed its answer.
-func untoldBills(cmd *cobra.Command, d *device.Device, justHeard []sales.PaidBill) []sales.PaidBill {
-	own := member.Account{Device: d}
+// untold lists the paid bills and standing orders that no sync has printed yet. They count as told only once the command has printed its answer.
+func untold(cmd *cobra.Command, own member.Account, justHeard []sales.PaidBill, justPaid []member.Instalment) ([]sales.PaidBill, []member.Instalment) {
 	unlock, err := takeTurn(filepath.Join(folderOf(cmd), "running-sync"))
 	if err != nil {
-		return nil // the next sync lists them
+		return nil, justPaid // the next sync lists the rest
 	}
-	list, err := own.Untold(justHeard)
-	if err != nil || len(list) == 0 {
+	bills, err := own.Untold(justHeard)
+	standing := own.KeepUntold(justPaid)
+	if err != nil || len(bills)+len(standing) == 0 {
 		unlock()
-		return nil
+		return nil, justPaid
 	}
 	cmd.PostRun = func(*cobra.Command, []string) {
 		defer unlock()
-		_ = own.ToldOf(list) // or else they come again, marked as repeated
+		_ = own.ToldOf(bills) // or else they come again, marked as repeated
+		own.ToldInstalments(standing)
 	}
-	return list
+	return bills, standing
 }
 
 // waitOutRush keeps a sync's appointments for as long as there is a rush.

@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: a model, by reading.
+
+# 2428: A sync that fails never lists the standing orders that it paid
+
+**How it showed.** A sync paid the rent, and then could not print. No later sync had that payment in `standing_paid`. A `sync --wait` whose return failed left by the same way.
+
+**Cause.** The list was only in the command's memory.
+
+**Fix.** The command keeps it in the table until a sync has printed it, as it does `bills_paid`.
+
+**Cost.** A sync that pays an order writes to the table twice more. One that is killed just after printing lists the same `seq` again.
+
+**Test.** `TestAStandingOrdersPaymentIsListedByTheFirstSyncThatSucceeds`.
