@@ -66,11 +66,24 @@ func (c *Client) IfSignal(ctx context.Context, job func(context.Context, *Client
 			giveUp()
 		}
 	}
+	if deadline, hurried := ctx.Deadline(); hurried { // There must be time to get past silent nodes.
+		options.Patience = min(options.Patience, max(time.Millisecond, time.Until(deadline)/20))
+	}
 	own := New(c.Roster(), c.transport, options)
-	c.mu.Lock()
-	own.served, own.shunned = c.served, maps.Clone(c.shunned)
-	c.mu.Unlock()
+	own.rankAs(c)
+	defer c.rankAs(own)
 	return job(ctx, own)
+}
+
+// rankAs takes over what another client knows of the nodes.
+func (c *Client) rankAs(other *Client) {
+	other.mu.Lock()
+	served, shunned := other.served, maps.Clone(other.shunned)
+	other.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.served = served
+	maps.Copy(c.shunned, shunned)
 }
 
 // Confirm hands over a device's log if there is signal, unless it is confirmed as far as an entry. It asks for no refill.

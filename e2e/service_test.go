@@ -16,10 +16,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
@@ -112,11 +114,14 @@ func (s *service) try(call, format string, args ...any) (r served) {
 	return r
 }
 
-// insist makes a call again after status 503, as the manual says to, since a slow committee can cause that.
+// insist makes a call again after status 503, as the manual says to, since a slow committee can cause that. It lets no quicker 503 pass.
 func (s *service) insist(call, format string, args ...any) (r served) {
 	s.Helper()
 	s.eventually("an answer to "+call, func() bool {
-		r = s.try(call, format, args...)
+		began := time.Now()
+		if r = s.try(call, format, args...); r.status == http.StatusServiceUnavailable && time.Since(began) < client.FetchTimeout {
+			s.Errorf("%s gave up on the committee after only %v", call, time.Since(began))
+		}
 		return r.status != http.StatusServiceUnavailable
 	})
 	return r

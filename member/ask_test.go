@@ -3,6 +3,7 @@ package member_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +23,8 @@ func (w *world) household() {
 }
 
 func (w *world) payOver(nodes client.Transport, p *phone) error {
-	_, err := p.Pay(w.Context(), client.New(w.live.Founding, nodes, client.Options{}), device.Name{Text: "hay"}, fixture.Must(p.Read(w.requests["q"].Text)))
+	inOrder := client.Options{Random: func(n int64) int64 { return n - 1 }}
+	_, err := p.Pay(w.Context(), client.New(w.live.Founding, nodes, inOrder), device.Name{Text: "hay"}, fixture.Must(p.Read(w.requests["q"].Text)))
 	return err
 }
 
@@ -49,6 +51,26 @@ func TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly(t *testing.T) {
 			began := time.Now()
 			require.NoError(t, w.payOver(stalled{nodes}, w.phones["phone"]), network)
 			require.Equal(t, delay, time.Since(began), network)
+		})
+	}
+}
+
+// Tests with processes give a long --timeout, since a starved committee can be silent for any time. This one has the usual patience.
+func TestTwoSilentNodesLetNoRequestBePaidTwice(t *testing.T) {
+	for _, form := range []string{"till requests 9.00 as q", "till bills 9.00 as q"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.household()
+			w.plays(form)
+			nodes := clienttest.Nodes{Committee: w.live, Link: func(ctx context.Context, node protocol.Node, _ []byte, deliver func()) error {
+				if slices.ContainsFunc(w.live.Founding.Committee().Nodes[:2], func(n protocol.Node) bool { return n.Key == node.Key }) {
+					return throttle.Sleep(ctx, time.Hour)
+				}
+				deliver()
+				return throttle.Sleep(ctx, 100*time.Millisecond)
+			}}
+			require.NoError(t, w.payOver(nodes, w.phones["phone"]))
+			fixture.WantCode(t, w.payOver(nodes, w.phones["tablet"]), device.AlreadyPaid)
 		})
 	}
 }
