@@ -115,8 +115,8 @@ type Gap struct {
 	Fits    protocol.Amount `json:"fits"`
 	Missing protocol.Amount `json:"missing"`
 
-	AsOf   protocol.Time         `json:"as_of"` // 0 if the device has never read its account
-	Free   protocol.Amount       `json:"free"`
+	AsOf   protocol.Time         `json:"as_of"`   // 0 if the device has never read its account
+	Free   protocol.Amount       `json:"free"`    // with what the reserve would advance
 	Others []protocol.DeviceView `json:"others"`  // those that can pay, the richest first
 	TiedUp protocol.Amount       `json:"tied_up"` // on devices that are lost or expired
 }
@@ -128,6 +128,8 @@ func GapOf(status device.Status, account *protocol.AccountView, amount protocol.
 		return g
 	}
 	g.AsOf, g.Free, g.TiedUp = account.Time, max(0, account.Free-account.DuesOwed), TiedUpIn(account).Amount
+	lent := lendableNow(*account, status.Device)
+	g.Free, g.TiedUp = g.Free+lent, g.TiedUp-lent
 	for _, d := range account.Devices {
 		if d.Device != status.Device && d.Escrow > 0 && !d.Lost && !d.Held && d.Barred == protocol.OK && d.Expires > protocol.TimeOf(now) {
 			g.Others = append(g.Others, d)
@@ -135,6 +137,12 @@ func GapOf(status device.Status, account *protocol.AccountView, amount protocol.
 	}
 	slices.SortStableFunc(g.Others, func(a, b protocol.DeviceView) int { return cmp.Compare(b.Escrow, a.Escrow) })
 	return g
+}
+
+// lendableNow returns what the reserve would advance to a device against the others' abandoned grants.
+func lendableNow(account protocol.AccountView, to protocol.DeviceID) protocol.Amount {
+	account.Devices = slices.DeleteFunc(slices.Clone(account.Devices), func(d protocol.DeviceView) bool { return d.Device == to || d.Claimable > account.Time })
+	return TiedUpIn(&account).Advance
 }
 
 // CouldBeMain reports whether a device is in good standing, and another is the main one.

@@ -271,3 +271,12 @@ func TestAFetchThatReachedOneNodeUnansweredIsTakenBack(t *testing.T) {
 		require.EqualValues(t, 100, n.Account(phone.account()).Escrow)
 	})
 }
+
+func TestAGapCountsWhatTheReserveWouldAdvanceNow(t *testing.T) {
+	account := &protocol.AccountView{Free: 280_00, AdvanceCap: 500_00, Lendable: 5000_00, Devices: []protocol.DeviceView{{Device: 1, Lost: true, Escrow: 700_00, Claimable: 100}}}
+	for at, free := range map[protocol.Time]protocol.Amount{99: 280_00, 100: 780_00} {
+		account.Time = at
+		gap := GapOf(device.Status{Device: 2, Remaining: 20_00}, account, 320_00, at.Std())
+		require.Equal(t, []protocol.Amount{free, 980_00 - free}, []protocol.Amount{gap.Free, gap.TiedUp})
+	}
+}

@@ -5,6 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -121,4 +124,33 @@ func TestANamedPaymentThatBouncedIsNeverAnsweredAsPaid(t *testing.T) {
 		require.Equal(t, []any{Refused, Bounced, Confirmed}, []any{rows[0].Progress, rows[0].Why, rows[1].Progress})
 		require.GreaterOrEqual(t, payer.log.base.Seq, rows[1].Seq, "they have left the log")
 	}
+}
+
+func TestAnOrdersPaymentThatVersionTwoMadeIsFollowedIfItBounces(t *testing.T) {
+	_, payer, shop := newPair(t)
+	payer.recent = 2
+	payer.restart()
+	order := sales.Schedule{ID: "rent", To: shop.Account + 99, Amount: 1, Every: "day", First: "2020-01-01"}
+	days := 3 * newestNames // so that some names are in the table
+	for n := range days {
+		fixture.Must(payer.PayBatch(sales.PaymentName(order.ID, order.To, order.Day(n)), []Bill{{To: order.To, Amount: 1}}))
+	}
+	payer.sync()
+	row := codec.Append(nil, func(c *codec.Codec) { // as version 2 wrote it
+		for _, text := range []string{order.ID, "", order.Every, order.First, order.Day(days - 1), "", ""} {
+			codec.Blob(c, &text)
+		}
+		codec.Number(c, &order.To)
+		codec.Signed(c, new(1), &days, new(0), new(0))
+		codec.Number(c, new(0))
+		codec.Number(c, new(0))
+	})
+	require.NoError(t, payer.memory.Store().Update(func(w ordered.Writer) error { w.Put([]byte("Crent"), row); return nil }))
+	require.NoError(t, payer.do(func() error {
+		payer.old = &upgrade{second: new(version2)}
+		defer func() { payer.old = nil }()
+		return payer.adoptOrders()
+	}))
+	adopted := fixture.Must(payer.StandingOrders())[0]
+	require.Equal(t, []any{Bounced, days, order.First}, []any{adopted.Why, adopted.Due, adopted.Next})
 }

@@ -8,6 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // Standing orders cannot be fetched again, so they are in the record and not in the table.
@@ -58,7 +59,7 @@ func (s *state) order(t *sales.Table, id string) (order sales.Standing) {
 		return order
 	}
 	_ = codec.Decode(s.orders[id], order.Walk) // readOrder has checked it
-	order.Tries = slices.DeleteFunc(order.Tries, func(try sales.Try) bool { return try.Seq <= s.log.base.Seq && s.progress(try.Seq) != Refused })
+	order.Tries = slices.DeleteFunc(order.Tries, func(try sales.Try) bool { return s.stands(try.Seq) })
 	for i, try := range order.Tries {
 		if s.progress(try.Seq) == Refused {
 			order.Tries[i].Refusal = s.whyRefused(try.Seq)
@@ -66,6 +67,21 @@ func (s *state) order(t *sales.Table, id string) (order sales.Standing) {
 	}
 	t.Derive(&order)
 	return order
+}
+
+// stands reports whether a payment has not come back, and no longer can.
+func (s *state) stands(seq uint64) bool { return seq <= s.log.base.Seq && s.progress(seq) != Refused }
+
+// unsettledSeq returns the number of the payment with a name, or 0 if there is none or it stands.
+func (s *state) unsettledSeq(name protocol.Hash, memo []byte) uint64 {
+	a := s.answers[name]
+	if a == nil && len(memo) > 1 {
+		a = readAnswer(codec.Reader(memo[1:]))
+	}
+	if a == nil || s.stands(a.Seq) {
+		return 0
+	}
+	return a.Seq
 }
 
 func (s *state) putOrder(id string, encoded []byte) {

@@ -26,6 +26,9 @@ func (d *Device) adoptOrders() error {
 	taken := map[string]bool{}
 	err := old.rows.View(func(r ordered.Reader) error {
 		sales.OldOrders(r, d.owner(), seen, func(s sales.Standing) { orders, taken[uncased(s.ID)] = append(orders, s), true })
+		for i := range orders {
+			orders[i].RecallTries(r, d.unsettledSeq)
+		}
 		return nil
 	})
 	if err != nil && !errors.Is(err, ordered.ErrCorrupt) { // damage is reported once the table is opened

@@ -77,24 +77,30 @@ func (a Account) hasOtherPayers() bool {
 	})
 }
 
-// fetchParts reads what the table lacks of the statement since a bill was made, and keeps the payments of that bill.
-// It leaves the other lines to the next sync, which must report them.
 func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) error {
-	first, cancel := context.WithTimeout(ctx, d.patience()) // A liar can use all of this, so the read has time of its own.
+	return a.fetchSpends(ctx, c, d.patience(), protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
+		return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
+	})
+}
+
+// fetchSpends reads what the table lacks of the statement since a time, and keeps the spends that are wanted.
+// It leaves the other lines to the next sync, which must report them.
+func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) error {
+	first, cancel := context.WithTimeout(ctx, patience) // A liar can use all of this, so the read has time of its own.
 	defer cancel()
 	latest, err := c.Latest(first)
 	if err = cmp.Or(err, a.Device.Learn(c.Roster())); err != nil {
 		return err
 	}
 	known, err := a.Device.Statement()
-	made, span := protocol.Time(sales.BilledSince(d.Ref)*1000), sales.Gap{Top: latest.Height}
+	span := sales.Gap{Top: latest.Height}
 	if made == 0 { // Another program made the reference. It has no date, and is not worth the whole history.
 		made = known.Floor.At + 1
 	}
 	if known.HasSince(made) {
 		span.Since = known.Top
 	}
-	ctx, cancel = client.Patiently(ctx, d.patience())
+	ctx, cancel = client.Patiently(ctx, patience)
 	defer cancel()
 	for more := true; err == nil && more; {
 		var page sales.Page
@@ -104,7 +110,7 @@ func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) erro
 			return protocol.RolledBack.Err()
 		}
 		more = len(span.Cursor) > 0 && !slices.ContainsFunc(page.Lines, func(l protocol.Line) bool { return l.Confirmed < made })
-		err = a.edit(func(t *sales.Table) { t.KeepParts(page, d.To, d.Ref) })
+		err = a.edit(func(t *sales.Table) { t.KeepSpends(page, wanted) })
 	}
 	return err
 }

@@ -137,6 +137,7 @@ type Instalment struct {
 
 	try         sales.Try
 	triedBefore bool
+	wary        protocol.Time // the order's, unless it has looked already
 }
 
 // AfterSync pays the standing orders that a sync has shown to be due, and has those payments confirmed. It adds what it learns to the
@@ -179,6 +180,9 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 		for _, s := range orders {
 			for n, try := range s.DueBy(t.Heard) {
 				due = append(due, Instalment{ID: s.ID, Day: s.Day(try.Day), To: s.To, Amount: s.Amount, try: try, triedBefore: n == 0 && s.Why != protocol.OK})
+				if n == 0 && s.Why == protocol.OK {
+					due[len(due)-1].wary = s.Wary
+				}
 			}
 		}
 		return due
@@ -187,6 +191,10 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 	stuck := map[string]bool{}
 	for _, one := range due {
 		if stuck[one.ID] || ctx.Err() != nil {
+			continue
+		}
+		if one.wary != 0 && a.fetchSpends(ctx, c, stepPatience, one.wary, func(e protocol.Entry) bool { return e.To == one.To }) != nil {
+			stuck[one.ID] = true // It cannot tell yet whether another device has paid.
 			continue
 		}
 		pay := func() error { return a.payInstalment(&one, false) }
@@ -228,7 +236,7 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 		refusal = ifNext(func(t *sales.Table, s *sales.Standing) {
 			if bills = []device.Bill{{To: s.To, Amount: s.Amount, Ref: s.Ref}}; !t.Vouched(s) {
 				waitsFor = sales.NeedsReview
-			} else if paidLike(t, s, s.Wary, t.Device) != nil {
+			} else if s.Why == device.SeemsRepeated || paidLike(t, s, s.Wary, t.Device) != nil {
 				waitsFor = device.SeemsRepeated
 			}
 		})
@@ -248,7 +256,7 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 
 // name is made of the payment's order, payee and day, and of how many before it came back.
 func (one *Instalment) name() device.Name {
-	name := fmt.Sprintf("\x00standing %q %s %s", one.ID, one.To, one.Day)
+	name := sales.PaymentName(one.ID, one.To, one.Day)
 	if one.try.Earlier > 0 {
 		name += fmt.Sprint(" ", one.try.Earlier)
 	}

@@ -21,6 +21,7 @@ func (t *Table) reckon(b Issued) *Issued {
 	for i, kept := range t.lessRefunds(parts) {
 		p := t.transfer(kept.Sale, t.judge(kept.Sale))
 		was := known[p.spend()]
+		p.needless = was.needless
 		if p.Refunded, p.early = parts[i].amount-kept.amount, was.early; was.line != (Line{}) && was.line.At <= t.Floor.At {
 			p.Refunded = max(p.Refunded, was.Refunded) // its refunds may have left the window
 		}
@@ -88,6 +89,9 @@ func (b *Issued) sortRefunds(known map[string]Transfer) {
 		default:
 			p.early = p.Refunded
 		}
+		if p.Amount >= b.enough() && p.Refunded == p.Amount && p.Refunded > known[p.spend()].Refunded {
+			p.needless = slices.ContainsFunc(slices.Concat(before.Payments, b.Payments[:i]), b.keepsPart)
+		}
 		if p.good() {
 			excess += p.Amount - min(p.early, p.Refunded)
 		}
@@ -112,6 +116,10 @@ func (b *Issued) giveBack(excess protocol.Amount) {
 			p.early, excess = p.Refunded, excess-p.late()
 		}
 	}
+}
+
+func (b *Issued) keepsPart(p Transfer) bool {
+	return p.good() && p.Amount < b.Asked && p.Refunded < p.Amount
 }
 
 func (p Transfer) late() protocol.Amount { return max(0, p.Refunded-p.early) }
@@ -149,7 +157,7 @@ func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
 			known[p.spend()] = p
 		}
 		for i, p := range b.Payments {
-			b.Payments[i].early = known[p.spend()].early
+			b.Payments[i].early, b.Payments[i].needless = known[p.spend()].early, known[p.spend()].needless
 		}
 	}
 }
@@ -219,12 +227,13 @@ func (b *Issued) addUp() {
 	b.Confirmed, b.Paid, b.Pending, b.Due = sums[IsConfirmed], sums[IsConfirmed]+sums[IsAccepted], sums[IsPending], 0
 	b.Excess = b.beyondAsked(b.Paid)
 	worth, paidBack := b.worth()
+	goesOn := slices.ContainsFunc(b.Payments, func(p Transfer) bool { return p.needless }) && slices.ContainsFunc(b.Payments, b.keepsPart)
 	switch good := worth[IsConfirmed] + worth[IsAccepted]; {
 	case worth[IsConfirmed] >= b.enough():
 		b.State = IsConfirmed
 	case good >= b.enough():
 		b.State = IsAccepted
-	case paidBack:
+	case paidBack && !goesOn:
 		b.State = IsRefunded
 	case b.cancelled:
 		b.State = IsCancelled

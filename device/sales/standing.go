@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -40,6 +41,11 @@ func (s Schedule) Day(n int) string {
 		return date
 	}
 	return ""
+}
+
+// PaymentName is the name of the first payment that an order makes for a day.
+func PaymentName(order string, to protocol.AccountID, day string) string {
+	return fmt.Sprintf("\x00standing %q %s %s", order, to, day)
 }
 
 // PeriodBefore returns the start of the first day that is less than one period before another.
@@ -165,6 +171,17 @@ func (s *Standing) Paid(try Try) {
 		s.Tries[i] = try
 	} else {
 		s.Tries = append(s.Tries, try)
+	}
+}
+
+// RecallTries finds the payments of an order of the second release, which kept them only under their names.
+// seqOf returns the number of the payment with a name, or 0. It is also given any memo under that name's hash.
+func (s *Standing) RecallTries(old ordered.Reader, seqOf func(name protocol.Hash, memo []byte) uint64) {
+	for n := range s.done {
+		name := protocol.HashOf([]byte(PaymentName(s.ID, s.To, s.Day(n))))
+		if seq := seqOf(name, old.Get(append([]byte{theMemos}, name[:]...))); seq != 0 {
+			s.Tries = append(s.Tries, Try{Day: n, Seq: seq})
+		}
 	}
 }
 

@@ -211,11 +211,11 @@ func (t *Table) fill(g *Gap, p Page) []PaidBill {
 	return t.list(p, first)
 }
 
-// KeepParts keeps only those lines of a page that pay one bill. A spend can safely be listed again.
-func (t *Table) KeepParts(p Page, to protocol.AccountID, ref string) {
+// KeepSpends keeps only some of a page's spends. A spend can safely be listed again.
+func (t *Table) KeepSpends(p Page, wanted func(protocol.Entry) bool) {
 	p.Lines = slices.DeleteFunc(slices.Clone(p.Lines), func(l protocol.Line) bool {
 		s := saleOf(&l, p.Stamp.Epoch)
-		return !s.billed() || s.To != to || FirstRef(s.Ref) != FirstRef(ref)
+		return s.Kind != protocol.MovedBySpend || !wanted(s.Entry)
 	})
 	if len(p.Lines) > 0 && t.Roster.OnPath(p.Stamp) {
 		t.last += uint64(len(p.Lines))

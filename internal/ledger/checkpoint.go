@@ -122,6 +122,9 @@ func (a *account) walk(c *codec.Codec) {
 	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.hasBookkeeper, &a.clerkInvited, &hasMore)
 	if hasMore {
 		codec.Signed(c, &a.small.wholeAt)
+		for i := range a.small.known {
+			codec.Number(c, &a.small.known[i])
+		}
 		for i := range a.small.tooMany {
 			codec.Signed(c, &a.small.tooMany[i].first, &a.small.tooMany[i].last)
 		}

@@ -19,8 +19,9 @@ const (
 
 // smallPayments is an account's allowance of them.
 type smallPayments struct {
-	wholeAt protocol.Time // when it has regained all
-	tooMany [3]heights    // in which it has made too many, newest first
+	wholeAt protocol.Time                  // when it has regained all
+	tooMany [3]heights                     // in which it has made too many, newest first
+	known   [smallBurst]protocol.AccountID // the last payees that it has used the allowance on
 }
 
 type heights struct{ first, last uint64 }
@@ -40,11 +41,11 @@ func (s *smallPayments) exceed(height uint64) {
 	copy(s.tooMany[:], spans)
 }
 
-// countSmallPayments counts each payee of a run once, since a week of fares tells only one name.
+// countSmallPayments counts each new payee once, since a week of fares tells only one name.
 func (l *Ledger) countSmallPayments(payer protocol.AccountID, moves []protocol.Move) {
 	payees := make([]protocol.AccountID, 0, smallBurst+1)
 	for _, m := range moves {
-		if m.Amount < smallPayment && len(payees) <= smallBurst && !slices.Contains(payees, m.To) {
+		if m.Amount < smallPayment && len(payees) <= smallBurst && !slices.Contains(payees, m.To) && !slices.Contains(l.accounts.at(payer).small.known[:], m.To) {
 			payees = append(payees, m.To)
 		}
 	}
@@ -54,6 +55,8 @@ func (l *Ledger) countSmallPayments(payer protocol.AccountID, moves []protocol.M
 	s := &l.editAccount(payer).small
 	if wholeAt := max(s.wholeAt, l.now).Add(smallEvery * protocol.Period(len(payees))); wholeAt <= l.now.Add(smallEvery*smallBurst) {
 		s.wholeAt = wholeAt
+		copy(s.known[len(payees):], s.known[:])
+		copy(s.known[:], payees)
 	} else {
 		s.exceed(l.height)
 	}

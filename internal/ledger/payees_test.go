@@ -104,3 +104,14 @@ func TestTooManyTinyPaymentsTakeNoNameFromThoseSinceTheLastTime(t *testing.T) {
 		equal(t, w.learns(batch), 0)
 	}
 }
+
+func TestFaresToTheSamePayeesUseUpNoNames(t *testing.T) {
+	w := newPayer(t)
+	ferry := w.open(0, 1)
+	for range 30 {
+		w.own.phones[0].pay(ferry, 50)
+		equal(t, w.own.phones[0].sync(1000_00), p.OK)
+		w.restart()
+	}
+	equal(t, w.learns(w.pays(0, 19, 80)), 19)
+}
