@@ -135,7 +135,6 @@ func TestADayThatVersionTwoPaidUnderAnOrdersNameIsNotPaidAgain(t *testing.T) {
 func TestANewDeviceLooksForAnOrdersFirstPaymentInTheHistoryThatItLacks(t *testing.T) {
 	w := newWorld(t)
 	w.plays("open shop 100.00 till spare", "open ana 100.00 phone", "open ben 0.00", "till orders ben 10.00 every month named rent", "till honours confirming",
-		"phone pays shop 0.10 times 200", "phone syncs", "add new to shop replacing till")
-	fixture.Must(w.client().Exchange(t.Context(), w.phones["new"].Device, client.Plan{Lines: 100, Why: client.Urgent}))
+		"phone pays shop 0.10 times 200", "phone syncs", "add new to shop replacing till", "new syncs briefly")
 	require.Equal(t, "1 of rent seems_repeated", w.plays("new orders ben 10.00 every month named rent", "new honours"))
 }

@@ -44,6 +44,10 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 
 	case "syncs":
 		var r client.Exchanged
+		if slices.Contains(s, "briefly") {
+			_, err = w.client().Exchange(w.Context(), d, client.Plan{Lines: 100, Why: client.Urgent})
+			return nil, err
+		}
 		r, err = p.Sync(w.Context(), w.client(), client.Plan{Lines: 100, Why: client.Urgent})
 		if slices.Contains(s, "quietly") {
 			return nil, err

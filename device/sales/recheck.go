@@ -1,7 +1,6 @@
 package sales
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -28,13 +27,10 @@ func (t *Table) missedOfBills(p Page) (missed []protocol.Line) {
 	for _, line := range p.Lines {
 		s := saleOf(&line, p.Stamp.Epoch)
 		if s.isRefund() && s.From == t.Account {
-			held, _ := json.Marshal(line) // it has nothing that JSON cannot hold
-			t.store.Put(append(heldRefundsOf(s.Refund), s.ID()...), held)
+			t.putHeld(append(heldRefundsOf(s.Refund), s.ID()...), heldLine{Line: line})
 		} else if s.billed() && s.To == t.Account && s.From != t.Account && t.billLacks(&s) {
 			for _, held := range t.store.Ascend(ordered.Prefix(heldRefundsOf(s.SpendID))) {
-				if missed = append(missed, protocol.Line{}); json.Unmarshal(held, &missed[len(missed)-1]) != nil {
-					ordered.Abort(ordered.ErrCorrupt)
-				}
+				missed = append(missed, readHeld(held).Line)
 			}
 			missed = append(missed, line)
 		}

@@ -163,6 +163,7 @@ func (t *Table) KeepNews(n News) []PaidBill {
 			t.lostAt = view.Time
 		}
 	}
+	paid = append(paid, t.release()...)
 	t.Tidy()
 	return paid
 }
@@ -195,6 +196,7 @@ func (t *Table) Fill(asked Gap, p Page, next []byte) []PaidBill {
 		}
 		t.Gaps = slices.Delete(t.Gaps, at, at+1)
 	}
+	paid = append(paid, t.release()...)
 	t.Tidy()
 	return paid
 }
@@ -230,6 +232,7 @@ func (t *Table) list(p Page, first uint64) (paid []PaidBill) {
 		return nil
 	}
 	var answered []string
+	p.Lines = t.hold(p)
 	for i := range slices.Backward(p.Lines) {
 		s := t.saleIn(p, i)
 		if s.Number = first - uint64(i); t.merge(s) && s.To == t.Account && TillOf(s.Ref) == t.Device {
