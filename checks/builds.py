@@ -5,7 +5,7 @@ clocks     time.Now adds the seconds that are in the file $WRONG_CLOCK. Go asks 
            The monotonic clock is left alone, as when a real clock is set.
 snapshots  Three sizes are smaller, so that a ledger of a few minutes has snapshots in many pieces, and offers them.
 liars      As snapshots, and the node tells the lie about them that $LIE names. It goes in BIN/snapshots/liars.
-release    Release 1.0.0, unchanged, from git's history.
+releases   Each release, unchanged, from git's history, in a folder with its number.
 """
 import json
 import subprocess
@@ -13,7 +13,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-RELEASE = "ded9d1a5"
+RELEASES = {"1.0.0": "ded9d1a5", "2.0.0": "d2daf9ed"}
 
 # WRONG_CLOCK and LIE exist only in these builds, and the checks set them. They have no gain to measure; journal/outside-checks.md has the runs.
 WRONG_CLOCK = """package time
@@ -110,15 +110,16 @@ def liars(source: Path, to: Path) -> None:
     build(source, to / "snapshots/liars", files | {replica / "forge.go": FALSE_CHECKPOINTS, catchup / "falsify.go": FALSE_REPLIES})
 
 
-def release(source: Path, to: Path) -> None:
-    if not (to / "release/tallyline-node").exists():
-        with tempfile.TemporaryDirectory() as folder:
-            subprocess.run(["tar", "-xC", folder], input=subprocess.check_output(["git", "archive", RELEASE], cwd=source), check=True)
-            build(Path(folder), to / "release", {})
+def releases(source: Path, to: Path) -> None:
+    for number, commit in RELEASES.items():
+        if not (to / "releases" / number / "tallyline-node").exists():
+            with tempfile.TemporaryDirectory() as folder:
+                subprocess.run(["tar", "-xC", folder], input=subprocess.check_output(["git", "archive", commit], cwd=source), check=True)
+                build(Path(folder), to / "releases" / number, {})
 
 
 if __name__ == "__main__":
-    BUILDS = {f.__name__: f for f in (clocks, snapshots, liars, release)}
+    BUILDS = {f.__name__: f for f in (clocks, snapshots, liars, releases)}
     if len(sys.argv) < 3 or set(sys.argv[3:]) - set(BUILDS):
         sys.exit(__doc__)
     for name in sys.argv[3:] or BUILDS:

@@ -17,6 +17,7 @@ sys.path[:0] = [str(HERE / "protocol"), str(HERE / "commands")]
 for part in "", ".exceptions", *(".hazmat.primitives." + x for x in ("asymmetric.ed25519", "asymmetric.x25519", "ciphers.aead", "serialization")):
     sys.modules["cryptography" + part] = MagicMock()
 
+import books
 import check
 import clocks
 import committee
@@ -361,6 +362,15 @@ def same_clock() -> None:
         clock.set(2)
         assert (ended := os.waitstatus_to_exitcode(os.waitpid(reader, 0)[1])) == 0, ended
         assert began_at == bytes(8), began_at
+
+
+def blind() -> None:
+    """A true record of a move-in passes. One that is false fails, and so does one that gives a forgery nothing to work on."""
+    true = {"answer": {}, "repeats": [{"error": "already_imported"}], "sums": [0], "before": {"accounts": 1}, "after": {"accounts": 3},
+            "balances": {"a": 5, "b": -5}, "listed": [{"member_no": "a", "balance": 5}, {"member_no": "b", "balance": -5}]}
+    assert not list(books.wrong_in("move", true))
+    assert "balances of the file" in next(books.wrong_in("move", true | {"balances": {"a": -5, "b": 5}}))
+    assert "BLIND" in next(books.wrong_in("move", true | {"repeats": []}))
 
 
 globals()[sys.argv[1]]()

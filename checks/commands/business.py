@@ -17,14 +17,15 @@ from typing import Iterator, Sequence
 
 sys.dont_write_bytecode = True  # leave nothing beside the sources
 
+import books
 import losses
 import tills
+from firm import NOBODY, Firm
 from losses import STEWARDS
 from run import CHARTER, NODES, PATIENCE, meanwhile, money
 from service import Service
 
 NOTES = "одиннадцать банок мёда и дюжина яиц", "蜂蜜十一瓶と卵一ダース、配達込み", "eleven jars of honey, and a dozen eggs"
-NOBODY = "99999920"  # a number that is well formed, and no member's
 
 
 class Story(tills.Story):
@@ -80,21 +81,28 @@ class Story(tills.Story):
             sums.add(self.insist(["overview", *STEWARDS]).get("sum", 0))
             time.sleep(0.1)
 
-        before = w.must(["overview", *STEWARDS])["accounts"]
+        before = w.must(["overview", *STEWARDS])
         with self.weather(), meanwhile(w, watch):
             done = self.cut_off(["account", "import", self.table([head] + rows), *STEWARDS])
-        if "error" in done:
-            yield f"an import that was run again says {done}"
-        for again in [head] + rows[::-1], [row[1:] for row in [head] + rows[::-1]]:
-            if (said := w.run(["account", "import", self.table(again), "--namesakes", *STEWARDS])).get("error") != "already_imported":
-                yield f"the same members in another order, with the columns {again[0]}, get {said}"
-        if (view := w.must(["overview", *STEWARDS]))["accounts"] != before + len(rows) or view.get("moving_in") or sums != {0}:
-            yield f"after {len(rows)} joined {before} the overview is {view}, and its sums were {sums}"
-        listed = w.must(["account", "list", "Mover", "--limit", "0", *STEWARDS])["accounts"]
-        if sorted((x["member_no"], x["balance"]) for x in listed) != sorted(balances.items()):
-            yield f"the {len(listed)} who moved in do not have the balances of the file"
+        repeats = [w.run(["account", "import", self.table(again), "--namesakes", *STEWARDS]) for again in ([head] + rows[::-1], [row[1:] for row in [head] + rows[::-1]])]
+        yield from books.wrong_in("move", {"balances": balances, "answer": done, "repeats": repeats, "sums": list(sums), "before": before, "after": w.must(["overview", *STEWARDS]),
+                                           "listed": w.must(["account", "list", "Mover", "--limit", "0", *STEWARDS])["accounts"]})
         w.must(["export", "--from", str(date.today() - timedelta(2)), "period.journal", *STEWARDS])
         w.must(["verify", *CHARTER, "period.journal"])
+
+    def firms(self) -> Iterator[str]:
+        """Three firms do all their business at once, until every kind of fault has come twice."""
+        firms, faults = [Firm(self, f"firm{i}") for i in range(3)], len(self.w.record["faults"])
+        with self.weather(), meanwhile(self.w, *(job for firm in firms for job in firm.jobs())):
+            self.until("the firms to do everything", lambda: len(self.w.record["faults"]) > faults + 8 and all(firm.has_done_everything() for firm in firms))
+        yield from self.audit(firms)
+
+    def audit(self, firms: list[Firm]) -> Iterator[str]:
+        for firm in firms:
+            self.w.deadline = time.time() + PATIENCE
+            record = self.w.record["final"][firm.name] = firm.close_books()
+            print(f"{firm.name}: " + ", ".join(f"{len(record[key])} {key}" for key in ("named", "bills", "orders", "events")) + f", and {firm.service.kills} kills of its service")
+            yield from books.wrong_in("firm", record)
 
     def names_and_batches(self) -> Iterator[str]:
         """Each payment and batch is killed until it answers, run again after a sync, and tried with other content."""
@@ -325,4 +333,4 @@ class Story(tills.Story):
 
 
 if __name__ == "__main__":
-    sys.exit(losses.main(Story, ["move_in", "names_and_batches", "standing_orders", "bookkeeper", "held_appointment", "links", "web_shop", "lobby", "staff_till", "lost_table"]))
+    sys.exit(losses.main(Story, ["move_in", "firms", "names_and_batches", "standing_orders", "bookkeeper", "held_appointment", "links", "web_shop", "lobby", "staff_till", "lost_table"]))

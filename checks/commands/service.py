@@ -20,6 +20,7 @@ from run import Stuck, World
 class Service:
     def __init__(self, world: World, folder: str) -> None:
         self.w, self.folder, self.cursor, self.kills = world, folder, "", 0
+        self.program = os.path.join(world.bin, "tallyline")
         self.events: list[dict] = []
         self.hooks: dict[str, dict] = {}  # those that were well signed, and taken
         dice, service = random.Random(f"{world.seed} webhook"), self
@@ -47,7 +48,7 @@ class Service:
     def start(self) -> None:
         with open(self.w.path(self.folder + ".log"), "a") as log:
             self.process = subprocess.Popen([
-                os.path.join(self.w.bin, "tallyline"), "serve", "--device", self.folder, "--token-file", self.folder + ".token", "--listen", f"{HOST}:{self.port}",
+                self.program, "serve", "--device", self.folder, "--token-file", self.folder + ".token", "--listen", f"{HOST}:{self.port}",
                 "--webhook", f"http://{HOST}:{self.listener.server_port}/", "--webhook-secret-file", self.folder + ".secret"], cwd=self.w.dir, stdout=log, stderr=log)
 
     def kill(self) -> None:

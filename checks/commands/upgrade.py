@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Takes a committee and devices of release 1.0.0 to this build and its rules, under load, as the changelog and the runbook say. See README.md."""
+"""Takes a committee and devices of an earlier release to this build and its rules, under load, as the changelog and the runbook say. See README.md."""
 
 import os
 import shutil
@@ -12,7 +12,10 @@ from typing import Iterator
 
 sys.dont_write_bytecode = True  # leave nothing beside the sources
 
+import books
+import business
 import losses
+from firm import Firm
 from losses import STEWARDS
 from run import CHARTER, NODES, PATIENCE, Stuck, World, keys, meanwhile, money
 from tills import good
@@ -74,12 +77,13 @@ class Wallet:
             raise Stuck(f"{self.folder} said {before}, and once it was updated, {after}")
 
 
-class Story(losses.Story):
+class Story(business.Story):
     """The stories are the steps of one upgrade, so they go only in this order."""
+    release: str
 
     def __init__(self, world: World, name: str) -> None:
         super().__init__(world, name)
-        self.new, world.bin = world.bin, os.path.join(world.bin, "release")
+        self.new, world.bin = world.bin, os.path.join(world.bin, "releases", self.release)
         self.wallets: list[Wallet] = []
         self.saved: list[tuple] = []
 
@@ -104,12 +108,13 @@ class Story(losses.Story):
         """Payers and tills go out of signal, with unsynced payments and unsettled receipts."""
         self.traders, self.old_tills = [Wallet(self) for _ in range(6)], [Wallet(self) for _ in range(2)]
         self.sleepers = [(Wallet(self), Wallet(self)) for _ in range(4)]
+        self.shops = [Firm(self, f"firm{i}") for i in range(2) if self.release != "1.0.0"]  # That release has no bills, names or service.
         for wallet in self.wallets:  # A till doubts a grant that is older than its own account.
             wallet.sync()
         for payer, till in self.sleepers:
             for i in range(30):
                 if not good(said := payer.pay(till, requested=i % 2 == 0)):
-                    yield f"release 1.0.0 doubts its own receipt: {said}"
+                    yield f"release {self.release} doubts its own receipt: {said}"
                 till.pay(payer, shown=False)
                 if i == 9:
                     till.sync("--hand-in")
@@ -117,7 +122,7 @@ class Story(losses.Story):
     def node_by_node(self) -> Iterator[str]:
         """Some nodes crash in their first start of this build. A third of the traders update before the rules change, and a third after."""
         w = self.w
-        with meanwhile(w, *(lambda i=i: self.trade(i) for i in range(len(self.traders)))):
+        with meanwhile(w, *(lambda i=i: self.trade(i) for i in range(len(self.traders))), *(job for firm in self.shops for job in firm.jobs())):
             self.await_trade()
             self.old_lines = {x.account: self.lines(x.account) for x in self.wallets}
             w.must(["backup", "--dir", "node0", "--to", "backup"], program="tallyline-node")
@@ -125,7 +130,7 @@ class Story(losses.Story):
             for turn, node in enumerate(self.dice.sample(range(NODES), NODES)):
                 self.await_spare()
                 if turn == NODES - 1 and (said := w.run(["rules", "change", "--to", "3", *STEWARDS])).get("error") != "node_not_ready":
-                    yield f"with one node of 1.0.0 left, a change of the rules gets {said}"
+                    yield f"with one node of {self.release} left, a change of the rules gets {said}"
                 w.stop(node, signal.SIGTERM)
                 self.await_trade()
                 for _ in range(turn % 3):
@@ -154,6 +159,15 @@ class Story(losses.Story):
             self.await_spare()
             self.await_trade()
 
+    def firms(self) -> Iterator[str]:
+        """The firms, which have worked all through that, now update. They go on while nodes fail, and try again every name and bill that the old release stored."""
+        before = [len(firm.bills) for firm in self.shops]
+        for firm in self.shops:
+            firm.update(os.path.join(self.new, "tallyline"))
+        with self.weather(), meanwhile(self.w, *(job for firm in self.shops for job in firm.jobs())):
+            self.until("the firms to do everything", lambda: all(firm.has_done_everything() and len(firm.bills) > count + 8 for firm, count in zip(self.shops, before)))
+        yield from self.audit(self.shops)
+
     def new_receipts(self) -> Iterator[str]:
         """Old tills that have had no signal are shown every new kind of receipt. Those payers never sync again."""
         updated, newcomer = self.traders[1], Wallet(self, LONG_NAME)
@@ -174,18 +188,10 @@ class Story(losses.Story):
             self.gone += [payer] * (i < 2)
             for wallet in (payer, till) * (i % 2):
                 wallet.update(killed=True)
-        for wallet in (x for x in self.wallets if x not in self.gone):
-            if (said := wallet.sync("--hand-in"))["receipts_waiting"] or said["confirmed"] != said["saved"] or not said["remaining"]:
-                yield f"{wallet.program} ends with {said}"
-            if wallet.told != wallet.taken:
-                yield f"{wallet.program} was not told of {wallet.taken - wallet.told}, and was told too often of {wallet.told - wallet.taken}"
-        for wallet in self.wallets:
-            lines, old = self.lines(wallet.account), self.old_lines.get(wallet.account, [])
-            got = Counter(tuple(line[key] for key in ("from", "to", "amount", "device", "seq")) for line in lines)
-            if got != (saved := Counter(x for x in self.saved if wallet.account in x[:2])):
-                yield f"account {wallet.account} lacks {saved - got}, and has {got - saved} too"
-            if len(lines) < len(old) or any(now != now | then for then, now in zip(old, lines)):
-                yield f"account {wallet.account}'s statement does not begin as it did under 1.0.0"
+        last_syncs = [None if x in self.gone else x.sync("--hand-in") for x in self.wallets]
+        yield from books.wrong_in("upgrade", {"saved": self.saved, "wallets": [
+            {"account": x.account, "program": x.program, "last_sync": said, "told": x.told, "taken": x.taken, "lines": self.lines(x.account), "old_lines": self.old_lines.get(x.account, [])}
+            for x, said in zip(self.wallets, last_syncs)]})
         for node in range(NODES):
             self.w.stop(node, signal.SIGTERM)
         for node in range(NODES):
@@ -194,4 +200,7 @@ class Story(losses.Story):
 
 
 if __name__ == "__main__":
-    sys.exit(losses.main(Story, ["old_release", "node_by_node", "new_receipts", "nothing_lost"]))
+    if len(sys.argv) != 4:
+        sys.exit("usage: upgrade.py BIN SEED RELEASE")
+    Story.release = sys.argv.pop()
+    sys.exit(losses.main(Story, ["old_release", "node_by_node", *["firms"] * (Story.release != "1.0.0"), "new_receipts", "nothing_lost"]))
