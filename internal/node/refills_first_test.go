@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -144,4 +145,28 @@ func TestAShopHearsOfEachPaymentWithoutPolling(t *testing.T) {
 		require.Less(t, time.Since(paid), client.LongestCall/2, "it heard only when its call ended")
 		c.await("the seats to be free", func() bool { return seated() == 0 })
 	}
+}
+
+func TestANodeThatRetiresSendsAwayThoseWhoWaitForNews(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	shop, nodes := c.enrol(), slices.Clone(c.Roster.Charter.Nodes)
+	require.NoError(t, shop.sync(c.ctx))
+	q := protocol.Query{Kind: protocol.QueryUpdate, Account: shop.Account, Newest: true, Since: shop.client.Newest().Height, Limit: 1}
+	leaver, last := nodes[0], make(chan client.Advice, 1)
+	nodes[0] = c.newcomer()
+	c.update(0, shop, protocol.Query{})
+	var waits errgroup.Group
+	waits.Go(func() error {
+		for {
+			advice, err := c.transport.Wait(c.ctx, leaver, client.Wait{Query: c.query(0, shop.Key, q), Until: client.UntilNews, For: client.LongestCall, Plain: true})
+			if err != nil || advice.Word != client.NotYet {
+				last <- advice
+				return err
+			}
+		}
+	})
+	c.await("the shop to sit down", func() bool { return c.metric(0, "tallyline_seated") == 1 })
+	fixture.Must(c.client.SubmitOrder(c.ctx, c.change(nodes), c.Steward))
+	require.NoError(t, waits.Wait(), "it was kept until its call ended")
+	require.Equal(t, client.NoSeat, (<-last).Word)
 }

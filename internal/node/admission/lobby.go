@@ -256,6 +256,15 @@ func (l *Lobby) Ripen(g *Guest) {
 	}
 }
 
+// EndNews sends away the guests that wait for news, since the node would hear none for them.
+func (l *Lobby) EndNews() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for line := &l.lines[client.UntilNews]; line.Len() > 0; {
+		l.tell(line.Front().Value.(*Guest), client.NoSeat)
+	}
+}
+
 // Reading keeps a woken device's turn until its query is answered. Other
 // queries take no turn, or a flood of them could keep the lobby shut. They slow it by slowing these.
 func (l *Lobby) Reading(key protocol.PublicKey) (answered func()) {

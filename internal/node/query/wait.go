@@ -173,6 +173,7 @@ func (s *Service) spreadNews(ctx context.Context) error {
 	lobby := s.Gate.Lobby
 	for range throttle.Every(ctx, lobbyEvery) {
 		if _, err := s.Serving(); err != nil || s.Replica.Store.Reindexing() {
+			lobby.EndNews()
 			continue
 		}
 		index := s.Replica.Store.History
