@@ -21,7 +21,7 @@ import (
 const maxBatchBytes = 32 << 20
 
 var batchColumns = []sheet.Column{
-	{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true},
+	{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true, Account: true},
 	{Name: "amount", Also: []string{"importe"}, Needed: true, Amount: true, Results: []string{"pay", "due", "owed", "total", "total pay", "total due", "take home", "take home pay", "a pagar", "total a pagar"}},
 	{Name: "ref", Also: []string{"reference", "referencia", "concepto"}},
 }

@@ -10,6 +10,6 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Fix.** A heading may have more kinds of date, currency and plain word. A net amount to the left of the amount is no rival. Dates, hours and streets are not amounts. Outside the name, a word for a total counts only in a cell of up to three words.
 
-**Cost.** A word in an amount's brackets that the reader does not know, such as `hours` or `tallies`, is still refused, since it may be another unit. So is a title with `cent` or `pence` in another sense, and a member whose row has two signs of a total. Each refusal names the line and the remedy.
+**Cost.** None. [2513](2513-right-files-were-still-refused.md) has the files that were still refused after this.
 
 **Tests.** `TestWhatChangesNoAmountIsPassedOver` in `internal/app/table`, and `TestADateOrAnHourIsNotTakenForABalance` and `TestAFooterOrAStaleSubtotalOpensNoAccount` in `internal/app/steward`.

@@ -45,7 +45,7 @@ func refuseLeftOutBalances(source *table.Table, rows []table.Row) error {
 		switch heading := source.Headings[at]; {
 		case namesBalance(heading), namesDebt(heading) && c.hasDigits:
 			return refuse(*c.first, at)
-		case c.hasText:
+		case c.hasText, table.HasWord(heading, "latitude", "longitude", "lat", "lon", "lng"):
 		case c.above > 0 && c.below < 0:
 			return refuse(*c.first, at)
 		case isPaired && c.largest > 1_00 && areSides(rows, at, other): // not two columns of ticks

@@ -25,7 +25,7 @@ type LimitChanges []LimitChange
 
 // ParseLimits reads a table with the columns account and limit.
 func ParseLimits(file []byte) (rows LimitChanges, err error) {
-	columns := []table.Column{accountColumn, limitColumn, {Name: "balance"}} // A report's CSV has amounts on both sides of the limit.
+	columns := []table.Column{accountColumn, limitColumn, {Name: "balance", Expects: table.AnyNumbers}} // A report's CSV has amounts on both sides of the limit.
 	for _, report := range protocol.ReportSpecs {
 		columns = append(columns, table.Column{Name: strings.ToLower(report.Amount), Expects: table.AnyNumbers})
 	}

@@ -16,9 +16,9 @@ import (
 var (
 	nameColumn    = table.Column{Name: "name", Also: []string{"member name", "full name", "account name", "nombre"}, Needed: true}
 	limitColumn   = table.Column{Name: "limit", Also: []string{"credit limit", "limite", "limite de credito"}, Needed: true, Amount: true, Expects: table.WholeNumbers}
-	balanceColumn = table.Column{Name: "balance", Also: []string{"opening balance", "closing balance", "current balance", "account balance", "bal", "saldo", "solde"}, Amount: true, Expects: table.AnyNumbers} // a stray one shows in their sum
+	balanceColumn = table.Column{Name: "balance", Also: []string{"opening balance", "closing balance", "current balance", "account balance", "bal", "saldo", "solde"}, Amount: true, Signed: true, Expects: table.AnyNumbers} // a stray one shows in their sum
 	numberColumn  = table.Column{Name: "member no", Also: []string{"memberno", "member number", "member id", "membership no", "membership number", "old number", "numero de socio"}, Expects: table.WholeNumbers}
-	accountColumn = table.Column{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true}
+	accountColumn = table.Column{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true, Account: true}
 )
 
 // A MemberList is what a file of members says.

@@ -98,21 +98,59 @@ func TestAFooterOrAStaleSubtotalOpensNoAccount(t *testing.T) {
 	})
 }
 
+func TestARowThatIsWordedAsASubtotalOpensNoAccountWhateverItsSum(t *testing.T) {
+	const two = "name,limit\nElm,100\nOak,200\n"
+	wantLists(t, map[string]string{
+		two + "Ash,500\nYew,700\nSouth,1200":                         "line 6",
+		two + "Total North,150\nAsh,500":                             "line 4",
+		two + "Total North,200\nAsh,200\nYew,200":                    "line 4",
+		two + "Total Riverside,150":                                  "line 4",
+		two + "Riverside total,90":                                   "line 4",
+		two + "Tot. Norte,120":                                       "line 4",
+		"name;limit;area\nElm;5;Hill\nOak;5;Hill\nTotal Hill;5;Hill": "line 4",
+		"member no;name;limit\n1;Elm;5\n2;Total North;5":             "line 3",
+	})
+}
+
+func TestLimitsThatAddUpByChanceAreNotTakenForATotal(t *testing.T) {
+	wantLists(t, map[string]string{
+		"name,limit\nShop,1500\nAda,500\nBen,500\nCy,500":                         "",
+		"name,limit,phone\nShop,1000.00,\nAda,500.00,5551234\nBen,500.00,5551235": "",
+		"name,limit\nAda,500\nBen,500\nCy,1000\nDi,500\nEd,500\nFlo,1000":         "",
+		"name,limit\nAda,100\nBen,250\nGarage Total,900\nCy,70":                   "",
+	})
+}
+
+func TestALimitThatACommaCutIsSeenWhereItsRowIsUnlikeTheOthers(t *testing.T) {
+	const head, cut = "name,limit,member_no\n", "could be one amount"
+	wantLists(t, map[string]string{
+		head + "Elm,100,49\nOak,12,50":            "line 3: 12,50 " + cut,
+		head + "Elm,100,49\nOak,12,50\nAsh,37,75": cut,
+		head + "Elm,100,A49\nOak,250,50":          cut,
+		head + "Elm,100,1049\nOak,12,34":          cut,
+		head + "Elm,\"100,00\",49\nOak,250,50":    cut,
+		head + "Elm,9000,499\nOak,12,500":         cut,
+		head + "Elm,100,49\nOak,250,50":           "",
+		head + "Elm,133,49\nOak,212,50":           "",
+		head + "Elm,500,17\nOak,250,":             "",
+	})
+}
+
 func TestALoneSubtotalThatOnlyItsSumMarksOpensNoAccount(t *testing.T) {
-	if knownbug.Shown(t, 2269, "South is read as a member") {
+	if knownbug.Shown(t, 2269, "Riverside is read as a member") {
 		return
 	}
-	if list, err := steward.ParseMembers([]byte("name,limit\nElm,100\nOak,200\nAsh,500\nYew,700\nSouth,1200")); err == nil && len(list.Members) == 5 {
-		t.Error("South is read as a member")
+	if list, err := steward.ParseMembers([]byte("name,limit\nElm,100\nOak,200\nAsh,500\nYew,700\nRiverside,1200")); err == nil && len(list.Members) == 5 {
+		t.Error("Riverside is read as a member")
 	}
 }
 
 func TestALimitThatACommaCutInAShortRowIsNotMisread(t *testing.T) {
-	if knownbug.Shown(t, 2270, "12,50 is read as 12.00") {
+	if knownbug.Shown(t, 2270, "250,50 is read as 250.00") {
 		return
 	}
-	if list, err := steward.ParseMembers([]byte("name,limit,member_no\nElm,100,49\nOak,12,50")); err == nil && list.Members[1].Limit != 12_50 {
-		t.Errorf("12,50 is read as %s", list.Members[1].Limit)
+	if list, err := steward.ParseMembers([]byte("name,limit,member_no\nElm,100,49\nOak,250,50")); err == nil && list.Members[1].Limit != 250_50 {
+		t.Errorf("250,50 is read as %s", list.Members[1].Limit)
 	}
 }
 
@@ -146,6 +184,10 @@ func TestBalancesUnderOtherHeadingsAreNotLeftOut(t *testing.T) {
 		"name;limit;Opening balance;Now\nElm;100;-5;-9\nOak;100;5;9":                        left,
 		"name;limit;Opening balance;Debits;Credits\nElm;100;-5;4;1\nOak;100;5;1;4":          left,
 		"name;limit;Balance (Dr)\nElm;100;-5\nOak;100;5":                                    "line 1: the heading",
+		"name;limit;Balance (owed)\nElm;100;-5\nOak;100;5":                                  "line 1: the heading",
+		"name;limit;Balance (negative = owes)\nElm;100;-5\nOak;100;5":                       "",
+		"name;Limit (€);Balance (EUR)\nElm;100;-5\nOak;100;5":                               "",
+		"name;Limit (tallies);Balance (EUR)\nElm;100;-5\nOak;100;5":                         "different units",
 		"name;Limit (EUR);Balance (USD)\nElm;100;-5\nOak;100;5":                             "different units",
 		"name;limit;Opening balance;debit;credit;Balance\nElm;100;0;4;;-4\nOak;100;0;;4;4":  "",
 		"name;limit;Previous balance;Closing balance\nElm;100;-5;-9\nOak;100;5;9":           "",

@@ -11,7 +11,7 @@ import (
 func TestAnOldNumberIsKnownHoweverItIsSpelt(t *testing.T) {
 	open := register{}
 	open.add(7, "Bo", "1300")
-	for number, isSame := range map[string]bool{"01300": true, "1,300": true, "1.300": true, "1 300": true, "13.00": false, "130": false} {
+	for number, isSame := range map[string]bool{"01300": true, "1,300": true, "1.300": true, "1 300": true, "'1300": true, "’01300": true, `="1300"`: true, "#1300": true, "1300.0": true, "'130": false, "13.00": false, "130": false} {
 		row, _ := open.find(&protocol.Opening{Name: "Bo Farm", MemberNo: number})
 		require.Equal(t, isSame, row.Certain, number)
 	}

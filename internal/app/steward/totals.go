@@ -10,12 +10,24 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A row of totals would open an account with a whole district's credit. But a member may be called Suma, or happen to
-// have the sum of two others' limits. So a row is a total only by a plain name, or by its sum and a second sign.
+// A row of totals would open an account with a whole district's credit. But a member may be called Total Gas, or happen to
+// have the sum of two others' limits. So a row is a total if its name says so and nothing shows it to be a member's,
+// or if it has the sum of its neighbours and that is unlikely to be chance.
 
 var (
 	totalNames = protocol.Words("total totals totales subtotal subtotals totaal totale totalt totaux gesamt gesamtsumme summe zwischensumme итого всего 合計 合计 小計 小计")
 	totalHints = append(protocol.Words("sum sums suma somme somma soma summa tot ttl overall combined altogether together razem jumla jumlah toplam"), totalNames...)
+	// groupWords name a part of a list, or what is added up, and linkWords may stand between them.
+	groupWords = protocol.Words("north south east west northern southern eastern western northeast northwest southeast southwest central " +
+		"district region area zone ward village branch group section page sheet list all everyone others members accounts cooperative " +
+		"sub sous grand general running limit limits credit balance balances amount " +
+		"norte sur sul este leste oeste centro zona distrito grupo todos socios geral nord sud est ouest ovest ost gruppe groupe")
+	linkWords = protocol.Words("the of for in and de del la du des der")
+	// tradeWords show that a name is a business's.
+	tradeWords = protocol.Words("ltd limited llc inc plc co company gmbh sarl sl sa srl bv sons brothers farm supplies supply services service solutions systems " +
+		"gas oil energy energies fuel station garage motors auto tyres repair repairs fitness gym sport sports health care beauty hair salon look cleaning clean " +
+		"foods food bakery cafe catering shop store market hardware tools plumbing electrical electric construction building roofing garden landscaping " +
+		"transport logistics security control design print media office recall eclipse wine limpieza servicios taller belleza salud ferreteria tienda")
 	// footer matches the whole name of a row that sums a list up without the word total.
 	footer = regexp.MustCompile(`^(sum|count|average|((number|no|count) of|\d+) (members|accounts|rows|records)|(balance )?(carried|brought) (forward|over))$`)
 )
@@ -34,7 +46,7 @@ func refuseTotals(members []protocol.Opening, rows []table.Row) error {
 		}
 	}
 	for i, row := range rows {
-		list[i] = listed{&members[i], row, protocol.Words(members[i].Name), holders[members[i].Limit] >= 3, false}
+		list[i] = listed{Opening: &members[i], Row: row, words: protocol.Words(members[i].Name), holders: holders[members[i].Limit]}
 		for at, cell := range row.Cells {
 			list[i].lacking = list[i].lacking || cell == "" && blanks[at] == 1
 		}
@@ -51,7 +63,7 @@ func refuseTotals(members []protocol.Opening, rows []table.Row) error {
 	for _, total := range totals[1:min(len(totals), 20)] {
 		fmt.Fprintf(&others, ", and so does line %d", total.Line)
 	}
-	return table.Refuse(totals[0].Line, "%q, with %s, looks like a total of other rows%s; remove every total, or if it is a member, move its row or open that account by itself",
+	return table.Refuse(totals[0].Line, "%q, with %s, looks like a total of other rows%s; remove every total, or if it is a member, move its row, or import it under another name and then rename the account",
 		totals[0].Name, totals[0].Limit, &others)
 }
 
@@ -60,7 +72,7 @@ type listed struct {
 	*protocol.Opening
 	table.Row
 	words   []string // of the name
-	usual   bool     // several other rows have its limit
+	holders int      // how many rows have its limit
 	lacking bool     // it has an empty cell where every other row has something
 }
 
@@ -78,14 +90,16 @@ func totalsIn(list []listed) (totals []listed) {
 	for i, row := range list {
 		sum := before[i]
 		start, isSum := runs[sum.limit-row.Limit]
-		isSection := row.Limit == sum.limit || row.Limit == sum.limit-section
 		run := tally{balance: sum.balance - before[start].balance}
 		if isSum {
 			run.terms = sum.terms - before[start].terms
 		}
-		isLast := i == len(list)-1 || areApart(row, list[i+1])
-		isTotal := row.isNamedTotal(list[max(i-1, 0)], run) ||
-			run.terms >= 2 && (row.hasHint() || row.namesGroup(list[start], list[i-1]) || isSection && (isLast && run.terms >= 3 && !areApart(list[i-2], list[i-1]) || row.standsOut(list[i-1], run)))
+		isTotal := row.isNamedTotal(list[max(i-1, 0)])
+		if !isTotal && run.terms >= 2 {
+			isSection := row.Limit == sum.limit || row.Limit == sum.limit-section
+			ends := (i == len(list)-1 || areApart(row, list[i+1])) && !areApart(list[i-2], list[i-1])
+			isTotal = row.isLabel() || row.namesGroup(list[start], list[i-1]) || isSection && row.standsOut(list[i-1], run, ends)
+		}
 		if _, known := runs[sum.limit]; !known {
 			runs[sum.limit] = i
 		}
@@ -110,22 +124,53 @@ func (row listed) namesGroup(first, last listed) bool {
 	return at >= 0 && last.Name != row.Name && first.Cells[at] == row.Name
 }
 
+// ownWords returns the words of a name that could not be those of a label such as "Sum of district 2".
+func (row listed) ownWords() []string {
+	return slices.DeleteFunc(slices.Clone(row.words), func(word string) bool {
+		return len(word) == 1 || strings.Trim(word, "0123456789") == "" || slices.Contains(totalHints, word) || slices.Contains(groupWords, word) || slices.Contains(linkWords, word)
+	})
+}
+
+func (row listed) isCalled(words []string) bool {
+	return slices.ContainsFunc(row.words, func(word string) bool { return slices.Contains(words, word) })
+}
+
 // isNamedTotal reports whether a name alone shows a total, though its sum be out of date, or of one row.
-func (row listed) isNamedTotal(previous listed, run tally) bool {
-	at := slices.IndexFunc(row.words, func(word string) bool { return slices.Contains(totalNames, word) })
+func (row listed) isNamedTotal(previous listed) bool {
+	if !row.isCalled(totalNames) {
+		return footer.MatchString(strings.Join(row.words, " ")) || row.isCalled(totalHints) && row.isCalled(groupWords) && len(row.ownWords()) == 0
+	}
+	own := row.ownWords()
+	isGroup := func(cell string) bool { return cell != previous.Name && slices.Equal(protocol.Words(cell), own) }
 	switch {
-	case at < 0:
-		return footer.MatchString(strings.Join(row.words, " "))
-	case len(row.words) == 1, table.HasWord(row.Name, "subtotal", "sub", "sous", "grand", "page", "running", "members"),
-		protocol.NameKey(row.Name) == "general total", at == 0 && (row.words[1] == "for" || row.words[1] == "of"):
+	case len(own) == 0, table.HasWord(row.Name, "subtotal", "sub", "sous", "grand", "page", "running", "members"),
+		len(row.words) > 1 && (row.words[1] == "for" || row.words[1] == "of"):
 		return true
-	case row.MemberNo != "":
+	case row.isEnrolled():
 		return false
-	case row.Limit == 0 && row.Balance != 0: // only the balances were added up
+	case row.Limit == 0 && row.Balance != 0, slices.ContainsFunc(previous.Cells, isGroup): // in the first, only the balances were added up
 		return true
 	}
-	return !row.usual && (len(row.words) == 2 && run.terms == 1 && row.Balance == run.balance ||
-		previous.Line < row.Line && (row.Limit > previous.Limit || at == len(row.words)-1 && (row.Limit == 0 || row.Limit == previous.Limit)))
+	return !row.isCalled(tradeWords) && (row.holders < 3 || row.lacking)
+}
+
+// isEnrolled reports whether a row has what only a member has: an old number, a key, or an address for mail.
+func (row listed) isEnrolled() bool {
+	return strings.ContainsAny(row.MemberNo, "0123456789") || row.Recovery != protocol.PublicKey{} || len(row.Devices) > 0 ||
+		slices.ContainsFunc(row.Cells, func(cell string) bool { return strings.Contains(cell, "@") })
+}
+
+// isLabel reports whether a row that has the sum of its neighbours is also worded as their total.
+func (row listed) isLabel() bool {
+	if len(row.ownWords()) == 0 && (row.isCalled(totalHints) || row.isCalled(groupWords) && !row.isEnrolled()) {
+		return true
+	}
+	return row.hasHint() && (row.hasOddLimit() || !row.isEnrolled() && !row.isCalled(tradeWords) && (row.holders == 1 || !row.isCalled(totalHints)))
+}
+
+// hasOddLimit reports whether a limit is one that nobody else has, and that a steward would hardly choose.
+func (row listed) hasOddLimit() bool {
+	return row.holders == 1 && !slices.Contains([]string{"1", "15", "2", "25", "3", "4", "5", "75"}, strings.TrimRight(fmt.Sprint(int64(row.Limit)), "0"))
 }
 
 // hasHint looks for a word for a total in the name, or in another cell that is as short as a label.
@@ -135,10 +180,19 @@ func (row listed) hasHint() bool {
 	})
 }
 
-// standsOut reports whether a row whose limit is the sum of a section's is unlike a member in another way too.
-func (row listed) standsOut(previous listed, section tally) bool {
-	return !row.usual && (row.lacking || row.MemberNo == "" && previous.MemberNo != "") ||
-		row.Balance != 0 && row.Balance == section.balance || table.HasWord(row.Name, "all", "everyone", "todos")
+// standsOut reports whether a row whose limit is the sum of a whole section's is unlike a member in another way too.
+// ends says that no row of the section is beyond it.
+func (row listed) standsOut(previous listed, section tally, ends bool) bool {
+	isBelow := previous.Line < row.Line
+	switch {
+	case row.Balance != 0 && row.Balance == section.balance, isBelow && (row.isCalled(totalHints) || slices.Contains(row.words, "all")):
+		return true
+	case ends && section.terms >= 3 && (isBelow || row.hasOddLimit()):
+		return true
+	case row.MemberNo == "" && previous.MemberNo != "":
+		return row.holders < 3
+	}
+	return row.lacking && !row.isEnrolled() && (row.hasOddLimit() || isBelow && row.holders == 1 && len(row.ownWords()) == 1)
 }
 
 // subtotalsThroughout returns the last row of each group, if the whole list is several groups that each end in their sum.
@@ -152,7 +206,7 @@ func subtotalsThroughout(list []listed) (totals []listed) {
 			group.limit, group.terms = group.limit+row.Limit, group.terms+1
 		}
 	}
-	if len(totals) < 2 || group.terms > 0 {
+	if len(totals) < 2 || group.terms > 0 || !slices.ContainsFunc(totals, listed.hasOddLimit) && slices.ContainsFunc(totals, func(row listed) bool { return row.holders > 1 || row.isEnrolled() }) {
 		return nil
 	}
 	return totals

@@ -35,6 +35,8 @@ func figureIn(cell string) string {
 	return found[1] + found[3]
 }
 
+func isFigure(cell string) bool { return figureIn(cell) != "" }
+
 // period matches a date, a month, a week or a year, which says when an amount holds and not what it means.
 var period = regexp.MustCompile(`(?i)\b(\d{1,4}[-/.]\d\d?[-/.](\d{4}|\d\d?)|20\d\d[-/]\d\d|\d\d[-/]20\d\d|(week|wk|w|q) ?\d\d?|20\d\d|((\d\d? ?[-–] ?)?\d\d?(st|nd|rd|th)?[- ])?` +
 	`(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?|` +
@@ -45,4 +47,9 @@ var hour = regexp.MustCompile(`\d:\d\d`)
 // IsWhen reports whether a cell is a date or a time of day.
 func IsWhen(cell string) bool {
 	return hour.MatchString(cell) || cell != "" && !isAmount(cell) && period.FindString(cell) == cell
+}
+
+func startsWithDate(cell string) bool {
+	found := period.FindStringIndex(cell)
+	return found != nil && found[0] == 0 && leadingDigits(cell) <= 2 && (leadingDigits(cell) < 2 || cell[:2] <= "31")
 }

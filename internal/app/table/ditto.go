@@ -45,7 +45,11 @@ func (t *Table) isRow(line string) bool {
 	r.LazyQuotes = true
 	cells, _ := r.Read() // a line that cannot be read has no cells
 	plain := strings.Split(line, string(t.separator))
-	return t.fills(cells) || t.fills(plain) || t.isFaultyRow(plain)
+	closes := slices.IndexFunc(plain, func(cell string) bool { return strings.HasSuffix(cell, `"`) })
+	if len(plain) < len(t.Headings) && closes >= 0 && strings.Count(strings.Join(plain[:closes+1], ""), `"`) == 1 {
+		return t.fills(plain[:closes+1], isFigure) // The rest are the cells after an address.
+	}
+	return t.fills(cells, isFigure) || t.fills(plain, isFigure) || t.isFaultyRow(plain)
 }
 
 // street matches a part of an address that follows a comma, such as " 14 Quay Rd".
@@ -62,13 +66,13 @@ func (t *Table) isFaultyRow(cells []string) bool {
 }
 
 // fills reports whether some cells have all that a row needs.
-func (t *Table) fills(cells []string) bool {
+func (t *Table) fills(cells []string, isSum func(string) bool) bool {
 	return !slices.ContainsFunc(t.columns, func(c Column) bool {
 		at := t.places[c.Name]
 		if !c.Needed || at >= len(cells) || strings.TrimSpace(cells[at]) == "" {
 			return c.Needed
 		}
-		return c.Amount && figureIn(strings.Trim(cells[at], "\" \n")) == ""
+		return c.Amount && !isSum(strings.Trim(cells[at], "\" \n"))
 	})
 }
 

@@ -11,9 +11,11 @@ import (
 type Column struct {
 	Name string
 	// Also are other headings for it, in small letters. They, and a heading with a unit in brackets, count only if none is Name itself.
-	Also   []string
-	Needed bool
-	Amount bool // its cells are amounts
+	Also    []string
+	Needed  bool
+	Amount  bool // its cells are amounts
+	Signed  bool // they may be below zero
+	Account bool // its cells are account numbers
 	// Results are headings for an amount that is worked out from this one, less Name and "to". A later column with one is its rival.
 	Results []string
 	// Expects says which numbers are believed here, though they could be the end of an amount in the cell before.
@@ -33,9 +35,11 @@ type header struct {
 // maxHeaderBytes keeps an open quotation mark in a title from having the whole file read for each line.
 const maxHeaderBytes = 256 << 10
 
+const separators = ",;\t|"
+
 // bestHeader reads the first line of a text with the separator that finds the most columns.
 func bestHeader(text string, line int, columns []Column) (best header) {
-	for _, separator := range ",;\t|" {
+	for _, separator := range separators {
 		r := newReader(text[:min(len(text), maxHeaderBytes)], separator)
 		cells, err := r.Read()
 		if err != nil || text[0] == '\n' { // the reader skips empty lines
@@ -119,4 +123,14 @@ func (t *Table) Unused() []string {
 		}
 	}
 	return unused
+}
+
+// columnAt returns the zero Column for one that is left out.
+func (t *Table) columnAt(place int) Column {
+	for _, c := range t.columns {
+		if at, found := t.places[c.Name]; found && at == place {
+			return c
+		}
+	}
+	return Column{}
 }

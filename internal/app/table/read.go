@@ -6,7 +6,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
+	"iter"
 	"slices"
 	"strings"
 
@@ -33,9 +33,10 @@ func Text(file []byte) string {
 // A Table is a file whose headings have been found.
 type Table struct {
 	header
-	columns []Column
-	body    string // the text after the headings
-	above   int    // how many lines come before body
+	columns  []Column
+	body     string // the text after the headings
+	above    int    // how many lines come before body
+	surveyed *survey
 }
 
 // A Row is one line of a table.
@@ -92,59 +93,77 @@ func Open(file []byte, columns ...Column) (*Table, error) {
 	return nil, Refuse(nearest.line, "no column is called %s; rename or add one", missing)
 }
 
-// checkTitle refuses a row that is above the headings, as after sorting a whole sheet. It would be left out without a word.
-// It also refuses a title that gives the amounts another scale.
-func (t *Table) checkTitle(title string) error {
-	for i, line := range strings.Split(title, "\n") {
-		cells, _ := newReader(line, t.separator).Read()
-		if t.fills(cells) {
-			return Refuse(i+1, "it looks like a row, but the headings are below it, on line %d; move them up, or remove this line", t.line)
-		} else if namesScale(line) {
-			return Refuse(i+1, "%.60q may change what the numbers below it mean; write them as plain amounts like 12.50, and remove this line", line)
-		}
-	}
-	return nil
-}
-
 // A rowCheck says why a row of full width cannot be read with certainty.
 type rowCheck func(cells []string) error
 
+// A record is a row as it was typed.
+type record struct {
+	line   int
+	typed  string
+	raw    []string // its cells, with their spaces
+	cells  []string
+	quoted func(at int) bool
+}
+
+// records yields what is below the headings. It ends with the first that cannot be read.
+func (t *Table) records() iter.Seq2[record, error] {
+	return func(yield func(record, error) bool) {
+		for rows := newReader(t.body, t.separator); ; {
+			start := rows.InputOffset()
+			raw, err := rows.Read()
+			if garbled, is := errors.AsType[*csv.ParseError](err); is {
+				yield(record{}, Refuse(t.above+garbled.StartLine, "a quotation mark is out of place; write out what a ditto mark stands for, or put the whole cell between quotation marks, and double those inside it"))
+			}
+			if err != nil {
+				return
+			}
+			first, _ := rows.FieldPos(0)
+			r := record{line: t.above + first, typed: t.body[start:rows.InputOffset()], raw: raw, cells: make([]string, len(raw))}
+			for i := range raw {
+				r.cells[i] = strings.TrimSpace(raw[i])
+			}
+			lines := strings.Split(strings.TrimLeft(r.typed, "\n"), "\n")
+			r.quoted = func(at int) bool {
+				line, column := rows.FieldPos(at)
+				return column <= len(lines[line-first]) && lines[line-first][column-1] == '"'
+			}
+			if !yield(r, nil) {
+				return
+			}
+		}
+	}
+}
+
+// isGap reports whether a row is empty, or repeats the headings, as sheets that are joined do.
+func (t *Table) isGap(cells []string) bool { return isBlank(cells) || slices.Equal(cells, t.Headings) }
+
 // Each calls take for every row that has something in it. An error of take's comes back with the line's number.
 func (t *Table) Each(take func(Row) error) error {
-	checks, gap := slices.Concat([]rowCheck{t.checkDittos}, t.unitChecks(), t.sideChecks(), t.rivalChecks()), false
-	for rows, found := newReader(t.body, t.separator), false; ; {
-		start := rows.InputOffset()
-		cells, err := rows.Read()
-		if garbled, is := errors.AsType[*csv.ParseError](err); is {
-			return Refuse(t.above+garbled.StartLine, "a quotation mark is out of place; write out what a ditto mark stands for, or put the whole cell between quotation marks, and double those inside it")
-		} else if err == io.EOF && !found {
-			return protocol.Errorf(BadCSV, "it has no rows below its headings")
-		} else if err != nil {
-			return nil
-		}
-		line, _ := rows.FieldPos(0)
-		typed := t.body[start:rows.InputOffset()]
-		if err := t.checkJoined(cells, typed, 1); err != nil {
-			return Refuse(t.above+line, "%v", err)
-		}
-		for i := range cells {
-			cells[i] = strings.TrimSpace(cells[i])
-		}
-		if isBlank(cells) || slices.Equal(cells, t.Headings) { // sheets that are joined repeat their headings
+	checks, gap, found := slices.Concat([]rowCheck{t.checkDittos}, t.unitChecks(), t.sideChecks(), t.rivalChecks()), false, false
+	for r, err := range t.records() {
+		if err != nil {
+			return err
+		} else if err := t.checkJoined(r.raw, r.typed, 1); err != nil {
+			return Refuse(r.line, "%v", err)
+		} else if t.isGap(r.cells) {
 			gap = true
 			continue
 		}
-		found, err = true, t.checkPlaces(cells, typed)
+		found, err = true, t.checkPlaces(r.cells, r.quoted)
 		for i := 0; err == nil && i < len(checks); i++ {
-			err = checks[i](cells)
+			err = checks[i](r.cells)
 		}
 		if err == nil {
-			err, gap = take(Row{t.above + line, cells[:len(t.Headings)], gap || typed[0] == '\n', t}), false
+			err, gap = take(Row{r.line, r.cells[:len(t.Headings)], gap || r.typed[0] == '\n', t}), false
 		}
 		if err != nil {
-			return Refuse(t.above+line, "%v", err)
+			return Refuse(r.line, "%v", err)
 		}
 	}
+	if !found {
+		return protocol.Errorf(BadCSV, "it has no rows below its headings")
+	}
+	return nil
 }
 
 func newReader(text string, separator rune) *csv.Reader {

@@ -12,9 +12,10 @@ import (
 
 var (
 	// otherWords say that a column's amounts come before those of another, or are a part of them.
-	otherWords = strings.Fields("old previous prior opening beginning starting initial gross anterior inicial bruto used unused left remaining available")
+	otherWords = strings.Fields("old previous prior opening beginning starting initial gross anterior inicial bruto used unused left remaining available " +
+		"last ytd daily tax vat iva bonus requested")
 	// laterWords say that they take the place of another's.
-	laterWords = strings.Fields("new net final closing ending end carried revised corrected adjusted updated proposed approved payable nuevo neto")
+	laterWords = strings.Fields("new net final closing ending end carried revised corrected adjusted updated proposed approved agreed amended payable nuevo neto")
 )
 
 // isRival reports whether a column that is left out may be the one that was meant, in place of c under its heading.
@@ -29,13 +30,15 @@ func (c Column) isRival(heading, other string, follows bool) bool {
 		return akin && len(rest) == 1 && slices.Contains(laterWords, rest[0])
 	}
 	later := HasWord(other, laterWords...) && (akin || slices.Contains(laterWords, name) && name != "end" || HasWord(other, "pay", "forward")) || name == "change to"
-	if follows {
+	if HasWord(other, "ytd", "previous", "prior", "last", "old") {
+		return false
+	} else if follows {
 		later = later || akin && len(rest) == 0 || slices.Contains(c.Results, strings.Join(rest, " "))
 	} else if slices.Equal(rest, []string{"net"}) {
 		later = false
 	}
 	if nameIn(heading) == c.Name {
-		return later && !HasWord(heading, laterWords...)
+		return later && (follows || !HasWord(heading, laterWords...))
 	}
 	return later || akin && !HasWord(other, otherWords...)
 }
@@ -51,10 +54,15 @@ func (t *Table) rivalChecks() (checks []rowCheck) {
 			if !c.isRival(t.Headings[own], t.Headings[other], other > own) {
 				continue
 			}
+			var sum protocol.Amount // of the rows so far, which a running total has
+			mayBeTick := c.Amount && slices.Contains([]string{"new", "approved", "payable", "final", "updated", "revised"}, nameIn(t.Headings[other]))
 			checks = append(checks, func(cells []string) error {
 				read, _ := protocol.ParseSignedAmount(cells[own]) // its reader refuses a bad one
 				figure := figureIn(cells[other])
-				if rival, err := protocol.ParseSignedAmount(figure); figure == "" || figure == cells[own] || err == nil && rival == read {
+				sum += read
+				if rival, err := protocol.ParseSignedAmount(figure); figure == "" || figure == cells[own] || err == nil && (rival == read || rival == sum && nameIn(t.Headings[other]) == "total") {
+					return nil
+				} else if mayBeTick && (year.MatchString(figure) || t.survey().holdsTicks(other)) {
 					return nil
 				}
 				return fmt.Errorf("the %s could be %.40q under %.40q, or %.40q under %.40q; call the right column %[1]q, and remove the other",

@@ -162,6 +162,34 @@ func TestNoRowBesideOrAboveTheTableIsLeftOut(t *testing.T) {
 	})
 }
 
+func TestARowAboveTheHeadingsIsSeenWhateverItsSeparator(t *testing.T) {
+	files := map[string]string{"Ash,12,North\nname;limit;village\nOak;2;": "line 1: it looks like a row"}
+	for _, row := range []string{"Ash;12", "Ash;12,50", "Ash\t12", "Ash|12", "Ash 12.50", "Ash   12", `"Ash;12,50",`, "Ash;12,,", "Tom Page;2000", "Ash,2027"} {
+		files[row+"\nname,limit\nOak,2"] = "line 1: it looks like a row"
+	}
+	wantRefusals(t, files)
+}
+
+func TestAnAmountThatACommaCutIsSeenWhateverFollowsIt(t *testing.T) {
+	files := map[string]string{"name,limit,hours,note\nOak,380,40,38\nElm,400,40,wages": "line 2: 380,40 could be"}
+	for _, amount := range []string{"1,250 wages", "1,250wages", "1,250-wages", "1,250;wages", "1,250 2027-01", "12,500 for the roof", "12,50 bonus", "12,5 wages", "12,50 Week Three", "12,50 milk"} {
+		files["name,limit,note\nOak,"+amount+"\nElm,380.00,120 eggs\nAsh,9.00,milk"] = "line 2: " + amount + " could be"
+	}
+	wantRefusals(t, files)
+}
+
+func TestNumbersSideBySideAreReadIfTheRestOfTheFileExplainsThem(t *testing.T) {
+	for heading, cells := range map[string][2]string{
+		"hours": {"40", "38"}, "tax": {"120", "95.5"}, "ref": {"101", "102"}, "memo": {"117", "240"}, "plot": {"7", "12"},
+		"address": {"12 high st", "221 long rd"}, "note": {"12 eggs", "250 g butter"}, "when": {"12 Jan", "03/2027"},
+	} {
+		rows, err := read(fmt.Sprintf("name,limit,%s\nOak,400,%s\nElm,380,%s", heading, cells[0], cells[1]))
+		if assert.NoError(t, err, heading) {
+			assert.Equal(t, []string{"Oak=400.00", "Elm=380.00"}, rows)
+		}
+	}
+}
+
 func TestAScaleIsSeenInATitleOrBesideTheAmount(t *testing.T) {
 	wantRefusals(t, map[string]string{
 		"Amounts x100\nname,limit\nOak,200":    "line 1",
@@ -179,6 +207,8 @@ func TestAScaleIsSeenInATitleOrBesideTheAmount(t *testing.T) {
 func TestWhatChangesNoAmountIsPassedOver(t *testing.T) {
 	files := []string{
 		"With the rise of 3 per cent\nname,limit\nMill,7",
+		"Ten Cent Store\nPrepared by Mrs Pence\nMembers, 2027\nPage; 1\nname,limit\nMill,7",
+		"name,town,limit,address,plot\nMill,x,7,\"Flat 2\n14 Quay Rd, Northby\",1",
 		"In euros and cents\nname,limit\nMill,7",
 		"name;net;vat;limit\nMill;6;1;7",
 		"name;limit;start;end\nMill;7;9;17",
@@ -188,7 +218,7 @@ func TestWhatChangesNoAmountIsPassedOver(t *testing.T) {
 		"name,limit,\nMill,7,owes a few cents",
 		"name,limit,address\nMill,7,\"Mill Farm\nUnit 2, 14 Quay Rd, Northby\"",
 	}
-	for note := range strings.SplitSeq("credit units|Ferrowmere credits|monthly|after tax|incl. VAT|max|Jan-27|2027-01|Q1|1-7 Jan|week ending 8 Jan|enero|zł|S/|FCFA", "|") {
+	for note := range strings.SplitSeq("tallies|in acorns|руб.|Punkte|M-Pesa|max 1000|for 40 hours|incl. 20% VAT|credit units|Ferrowmere credits|monthly|after tax|incl. VAT|max|Jan-27|2027-01|Q1|1-7 Jan|week ending 8 Jan|enero|zł|S/|FCFA", "|") {
 		files = append(files, "name,Limit ("+note+")\nMill,7")
 	}
 	for _, file := range files {

@@ -10,16 +10,10 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A ledger does not know what its members call its unit, so a file may call it by any one currency's name.
-// Whatever else a file says about its amounts may change what they mean.
+// A ledger does not know what its members call its unit, so a file may call it by any one name, in any language.
+// What changes the meaning of a number is a scale, a measure that is not money, or another sign.
 
-// These lists hold words as protocol.Words gives them.
-var (
-	plainWords = strings.Fields("in en unit units unidades credit credits creditos optional required net neto new to pay as at of on for de " +
-		"total due paid payable wage wages salary max maximum current after incl including tax vat deductions week weekly month monthly ending")
-	currencyNames = strings.Fields("euro euros dollar dollars dolares pound pounds peso pesos franc francs rupee rupees shilling shillings soles reais rand naira kr rs ksh yen yuan zl zł zloty kc kč fcfa cfa s/ rp")
-	scaleWords    = strings.Fields("cent cents centavos centimos centimes pence pennies paise hundred hundreds hundredths thousand million thousands millions millones milliers tausend lakhs 000s")
-)
+var currencyNames = strings.Fields("euro euros dollar dollars dolares pound pounds peso pesos franc francs rupee rupees shilling shillings soles reais rand naira kr rs ksh yen yuan zl zł zloty kc kč fcfa cfa s/ rp")
 
 // currencyCodes are those of ISO 4217, less the few that are plain words. x/text has them too, but would add 300 kB to every wallet.
 var currencyCodes = strings.Fields(`AED AFN AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL BSD BTN BWP BYN BZD CAD CDF CHF
@@ -29,11 +23,21 @@ var currencyCodes = strings.Fields(`AED AFN AMD ANG AOA ARS AUD AWG AZN BAM BBD 
 	TTD TWD TZS UAH UGX USD UYU UZS VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG`)
 
 var (
-	// ownUnit matches the ledger's unit under its cooperative's name.
-	ownUnit = regexp.MustCompile(`\p{Lu}\p{Ll}{5,} [Cc]redits?\b`)
 	// factor matches a scale in signs, and noScale matches words that only sound like one.
-	factor  = regexp.MustCompile(`(?i)(\bx|[×*]) ?1[,. ]?00+\b|['’]000|¢`)
-	noScale = regexp.MustCompile(`(?i)\b(per[- ]cent|and (cents|pence))\b`)
+	factor  = regexp.MustCompile(`(?i)(\bx|[×*÷]|\b1/|\btimes|\b(divided|multiplied) by|\bunits of) ?1[,. ]?00+(ths?)?\b|(^|\D)['’]000|[\p{Sc}(]000|\b10?0(0s|,000s|0ths)\b|\b(centi|milli|kilo)-?(tall|credit|unit)|[¢￠]|[千万萬][元円]|[천만]원|[(（:：]分`)
+	noScale = regexp.MustCompile(`(?i)\b(per[- ]cent|(and|with|not|no|y|et|und) (cents?|pence|centavos|centimes))\b`)
+	// bareFactor matches what is a scale or a sign only in the brackets of a heading.
+	bareFactor = regexp.MustCompile(`(?i)(^|[(/=]|\bx|\b(in|per|of) ) ?(10*([,. ]?000)*0s?|1[,. ]000s?|0[.,]0*1|10\^-?\d|1e-?\d)\b|(^|[^\d,.])000|^ ?[-−] ?\)|\b(dr|rate|hourly|(per|an|por|pro|par) (hour|hora|stunde|heure))\b|/ ?hour`)
+	// ownSigns matches a remark that debts are below zero, as they are here.
+	ownSigns = regexp.MustCompile(`(?i)(negative|minus|[-−])[ =:]*(is |means |if |for )?(in )?(debts?|debit|owes|owing|owed\))|(debts?|debits?|owing) (are |is |as )?(negative|minus|below zero)`)
+	// measured matches a remark with its own number, such as "for 40 hours" or "20% VAT", and short forms such as "c/f".
+	measured    = regexp.MustCompile(`(?i)\b\d+([.,]\d+)? ?(%|(hours|hrs|days|weeks|months)\b)|\b[a-z][/.][a-gi-z]\b|\bm-pesa|\bcol(umn|\.)? \pL\b`)
+	capitalised = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
+	// spellings match the ways to write one currency. A sign or a name may stand for several codes.
+	spellings = []*regexp.Regexp{
+		regexp.MustCompile(`^(€|eur|euros?)$`), regexp.MustCompile(`^(£|gbp|pounds?)$`), regexp.MustCompile(`^(₹|inr|rs|rupees?)$`),
+		regexp.MustCompile(`^(\w*\$|usd|cad|aud|nzd|dollars?|dolares)$`), regexp.MustCompile(`^(\$|mxn|ars|clp|cop|pesos?)$`), regexp.MustCompile(`^(kes|ksh|shillings?)$`),
+	}
 )
 
 // IsCurrency reports whether a word is the name, code or sign of a whole unit of money.
@@ -46,24 +50,68 @@ func IsCurrency(word string) bool {
 		len(signs) == 1 && unicode.Is(unicode.Sc, signs[0]) && !strings.ContainsAny(word, "¢￠₥₰")
 }
 
-// unitOf returns the currency that a heading has in brackets, if any, and whether all that it has there is understood.
-func unitOf(heading string) (unit string, understood bool) {
-	_, note, _ := strings.Cut(strings.ReplaceAll(heading, "（", "("), "(")
-	for _, word := range strings.FieldsFunc(period.ReplaceAllString(ownUnit.ReplaceAllString(note, " "), " "), func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("()）,.:*", r) }) {
-		if IsCurrency(word) {
-			unit = protocol.Fold(word)
-		} else if !slices.Contains(plainWords, protocol.Fold(word)) {
-			return "", false
-		}
-	}
-	return unit, !strings.ContainsAny(heading, "%‰") && !namesScale(note)
+// areOneUnit reports whether two words could name the same unit, as € and EUR do.
+func areOneUnit(a, b string) bool {
+	areCodes := slices.Contains(currencyCodes, strings.ToUpper(a)) && slices.Contains(currencyCodes, strings.ToUpper(b))
+	a, b = protocol.Fold(a), protocol.Fold(b)
+	return a == b || !areCodes && slices.ContainsFunc(spellings, func(unit *regexp.Regexp) bool { return unit.MatchString(a) && unit.MatchString(b) })
 }
 
-// namesScale reports whether a text speaks of parts or multiples of a unit.
-func namesScale(text string) bool {
-	text = noScale.ReplaceAllString(text, " ")
-	words := " " + strings.Join(protocol.Words(text), " ") + " "
-	return HasWord(text, scaleWords...) || strings.Contains(words, " minor units ") || strings.Contains(words, " en miles ") || factor.MatchString(text)
+// wordsAsTyped is protocol.Words with the capitals kept.
+func wordsAsTyped(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) || r == '=' })
+}
+
+// isScale reports whether a word that stands for a unit is a part or a multiple of one, such as cents, GBp or k€.
+func isScale(word string) bool {
+	if IsCurrency(word) || word == "" {
+		return false
+	}
+	last := len(word) - 1
+	return HasWord(word, scaleWords...) || slices.Contains(shortScales, protocol.Fold(word)) || slices.Contains(currencyCodes, strings.ToUpper(word)) ||
+		strings.ContainsAny(word[:1], "kKmMTc") && IsCurrency(word[1:]) && !strings.EqualFold(word, "Mrs") || strings.ContainsAny(word[last:], "kKmMc") && IsCurrency(word[:last])
+}
+
+// unitOf returns the unit that a column's heading has in brackets, if any, and whether its numbers are plain amounts.
+func (c Column) unitOf(heading string) (unit string, plain bool) {
+	_, note, _ := strings.Cut(strings.ReplaceAll(heading, "（", "("), "(")
+	for _, harmless := range []*regexp.Regexp{noScale, ownSigns, period, measured} {
+		note = harmless.ReplaceAllString(note, " ")
+	}
+	words := wordsAsTyped(note)
+	for _, word := range words {
+		if isScale(word) {
+			return "", false
+		} else if IsCurrency(word) || len(words) == 1 && strings.HasSuffix(word, "s") && !HasWord(word, "units", "credits") {
+			unit = word
+		}
+	}
+	name, _, _ := strings.Cut(heading, "(")
+	return unit, !strings.ContainsAny(name+note, "%‰") && !factor.MatchString("("+note) && !bareFactor.MatchString(note) &&
+		!HasWord(note, measureWords...) && !(c.Signed && HasWord(note, debtWords...))
+}
+
+// namesScale reports whether a line of prose speaks of parts or multiples of a unit, as "Ten Cent Store" does not.
+func namesScale(line string) bool {
+	line = noScale.ReplaceAllString(line, " ")
+	for phrase := range strings.FieldsFuncSeq(line, func(r rune) bool { return strings.ContainsRune(separators+"()[]:-–", r) }) {
+		words := wordsAsTyped(phrase)
+		leads := func(at int) bool { return at >= 0 && HasWord(words[at], leadWords...) }
+		isName := func(at int) bool {
+			return at >= 0 && at < len(words) && capitalised.MatchString(words[at]) && !leads(at) && !IsCurrency(words[at]) && !IsWhen(words[at])
+		}
+		for at, word := range words {
+			if HasWord(word, scaleWords...) {
+				if leads(at-1) || !isName(at) || !isName(at-1) && !isName(at+1) {
+					return true
+				}
+			} else if endsUnit := at == len(words)-1 || HasWord(words[at+1], "de", "unit", "units") || IsCurrency(words[at+1]); isScale(word) && endsUnit &&
+				(at > 0 && HasWord(words[at-1], "in", "en", "em") || !slices.Contains(shortScales, protocol.Fold(word)) || word == "minor" || strings.Contains(line, "("+strings.ToLower(word)+")") && word != "c") {
+				return true
+			}
+		}
+	}
+	return factor.MatchString(line)
 }
 
 // checkUnits refuses headings under which amounts may not be whole units of one currency.
@@ -76,10 +124,10 @@ func (t *Table) checkUnits() error {
 			}
 			continue
 		}
-		switch unit, understood := unitOf(heading); {
-		case !understood:
+		switch unit, plain := t.columnAt(at).unitOf(heading); {
+		case !plain:
 			return fmt.Errorf("the heading %.60q may change what its numbers mean; write them as plain amounts like 12.50, and call the column %q", heading, t.columnAt(at).Name)
-		case unit != "" && first != "" && unit != firstUnit:
+		case unit != "" && first != "" && !areOneUnit(unit, firstUnit):
 			return fmt.Errorf("the headings %.60q and %.60q name different units; write every amount in the ledger's own", first, heading)
 		case unit != "":
 			first, firstUnit = heading, unit
@@ -100,12 +148,12 @@ func (t *Table) unitChecks() (checks []rowCheck) {
 		checks = append(checks, func(cells []string) error {
 			switch unit := cells[at]; {
 			case beside && len(strings.Fields(unit)) > 2:
-			case namesScale(unit), unit == "GBp", ofMoney && slices.Contains([]string{"c", "ct", "cts", "p", "gbx"}, nameIn(unit)):
+			case namesScale(unit), ofMoney && slices.ContainsFunc(wordsAsTyped(unit), isScale):
 				return fmt.Errorf("its unit is %.40q; write plain amounts like 12.50, and remove the column %.40q", unit, t.Headings[at])
 			case unit == "" || !ofMoney && !IsCurrency(unit): // a unit may be a department
 			case first == "":
 				first = unit
-			case !strings.EqualFold(unit, first):
+			case !areOneUnit(unit, first):
 				return fmt.Errorf("its unit is %.40q, and a row above has %.40q; write every amount in the ledger's own", unit, first)
 			}
 			return nil

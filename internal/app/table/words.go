@@ -1,0 +1,37 @@
+package table
+
+import "ferrowmere.coop/tallyline/protocol"
+
+// These are the words by which a file says what its numbers are.
+var (
+	// measureWords name a quantity that is not money.
+	measureWords = protocol.Words("hours hrs hr h minutes mins days weeks months shifts nights qty quantity pcs pieces items dozen dozens percent bags boxes crates sacks bales " +
+		"kg kilos g grams lb lbs tonnes tons litres liters km acres hectares horas días semanas meses cantidad heures jours quantité stunden tage menge anzahl giorni dias uren godziny часы")
+	// codeWords head a column that numbers things.
+	codeWords = protocol.Words("no nr num number id code invoice order week wk month year period age count shares phone tel telephone mobile zip postcode " +
+		"número nº factura semana teléfono nummer rechnung woche telefon facture semaine")
+	// sumWords head a column of money.
+	sumWords = protocol.Words("amount limit balance rate price gross net tax vat deduction deductions bonus advance overtime fee fees dues total " +
+		"importe límite saldo tarifa precio bruto neto iva brut taux brutto netto steuer")
+	// payWords say what a payment is for, and are not things that one counts.
+	payWords     = protocol.Words("wage wages salary pay bonus rent advance refund expenses invoice week sueldo salario nómina semana lohn gehalt salaire")
+	addressWords = protocol.Words("address street dirección domicilio adresse anschrift endereço indirizzo adres")
+	// noteWords head a column that may hold anything, and that is often left off the end of a row.
+	noteWords = protocol.Words("ref reference note notes memo comment comments remark remarks description details referencia concepto nota notas")
+
+	// scaleWords name a part or a multiple of a unit.
+	scaleWords = protocol.Words("cent cents eurocent eurocents centavo centavos céntimo céntimos centésimos centime centimes centesimi centen pence penny pennies paise paisa " +
+		"kobo pesewas ngwee tambala satang piastres piasters kuruş grosz grosze groszy groszach rappen kopeks kopecks kopeken копейки копеек копейках коп stotinki agorot millimes " +
+		"subunit subunits tenths hundred hundreds hundredths thousand thousands thousandths million millions billions lakh lakhs crore crores 000s " +
+		"millones millares milliers milhares milhões migliaia milioni tausend tausende millionen tsd duizend duizenden tys tysiącach тыс тысячах млн")
+	// shortScales do so only where a unit is expected, since they are also names, initials or plain words.
+	shortScales = protocol.Words("c ct cts ctvs p gbx zac gr k m mn mln mm mio bn mil mille miles mila ribu juta elfu tens minor smallest " +
+		"sen senti sente santim fen fils öre øre bani thebe tiyin fillér haléře")
+	// debtWords say that a number above zero may be a debt.
+	debtWords = protocol.Words("debit debits debt debts debtor owe owes owed owing due outstanding arrears overdrawn receivable negative minus reversed inverted " +
+		"debe deuda deudor débito dívida devedor soll schuld schulden dette dû débiteur dare debet winien долг дебет")
+	// leadWords come before a unit.
+	leadWords = protocol.Words("in en em w в are as of unit units currency amount amounts figures values sums limit limits balance balances wages pay payroll")
+	// labelWords come before a number in a title.
+	labelWords = protocol.Words("page sheet week period year version total count members rows from payer tel phone página semana seite woche")
+)
