@@ -28,6 +28,11 @@ func MemberNoKey(memberNo string) string {
 	}, cmp.Or(strings.TrimLeft(memberNo, "0"), memberNo))
 }
 
+// BareMemberNo leaves out the signs that keep a spreadsheet from taking an old number for a quantity, as in '71, ="71" and #71.
+func BareMemberNo(memberNo string) string {
+	return cmp.Or(strings.Trim(memberNo, `='"‘’# `), memberNo)
+}
+
 // HasMemberNos reports whether any of the members brings an old number.
 func HasMemberNos(members []Opening) bool {
 	return slices.ContainsFunc(members, func(o Opening) bool { return o.MemberNo != "" })

@@ -210,8 +210,8 @@ func TestACorrectedNameKeepsItsNumberItsOriginAndItsPast(t *testing.T) {
 
 func TestAnOldNumberIsFoundWithOrWithoutItsZeros(t *testing.T) {
 	w := newWorld(t)
-	w.order(partsOf(2, p.Opening{Name: "Ada", MemberNo: "007"}, p.Opening{Name: "Ben", MemberNo: "70"})[0])
-	for _, search := range []string{"7", "007", "070"} {
+	w.order(partsOf(3, p.Opening{Name: "Ada", MemberNo: "007"}, p.Opening{Name: "Ben", MemberNo: "70"}, p.Opening{Name: "Cy", MemberNo: "'071"})[0])
+	for _, search := range []string{"7", "007", "070", "71", "'70"} {
 		equal(t, len(fixture.Must(w.Accounts(&p.Query{Height: w.Height(), Search: search})).Accounts), 1)
 	}
 }

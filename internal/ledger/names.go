@@ -49,11 +49,11 @@ func (b *lookBack) name(id protocol.AccountID) string {
 }
 
 // isFound reports whether an account has the words of a search in its name, or all of it as its old number.
-// From version 3, zeros in front of that do not count.
+// From version 3, zeros in front of that do not count, nor do a spreadsheet's signs around it.
 func (b *lookBack) isFound(id protocol.AccountID, search string, words []string) bool {
 	name, memberNo := b.label(id)
 	if b.Rules() >= 3 {
-		memberNo, search = protocol.MemberNoKey(memberNo), protocol.MemberNoKey(search)
+		memberNo, search = protocol.MemberNoKey(protocol.BareMemberNo(memberNo)), protocol.MemberNoKey(protocol.BareMemberNo(search))
 	}
 	return strings.EqualFold(memberNo, search) || protocol.HasWords(name, words)
 }

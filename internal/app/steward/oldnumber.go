@@ -12,8 +12,7 @@ import (
 var (
 	// rewrittenNumber matches what a spreadsheet makes of an old number: decimals, an exponent, a date or an error.
 	rewrittenNumber = regexp.MustCompile(`(?i)^(\d[\d.,' ]*[.,]00?|\d([.,]\d+e[-+]?|e[-+])\d+|\d\d?-` + monthName + `(-\d+)?|` + monthName + `-\d\d|##+|#(n/a|[a-z/0]+[!?])|nan)$`)
-	// dressedNumber captures the number in '71, ="71" or #71, and wholeNumber the one in 71.0, which earlier releases stored.
-	dressedNumber = regexp.MustCompile(`^[='"‘’“´\x60#№\pZ]*(.+?)['"’”\pZ]*$`)
+	// wholeNumber captures the number in 71.0, which earlier releases stored.
 	wholeNumber   = regexp.MustCompile(`^(\d+)[.,]00?$`)
 	groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2}([.,' \x{2019}\x{a0}\x{202f}]\d{3})+$`)
 )
@@ -34,10 +33,7 @@ func checkOldNumber(number string) error {
 // marks between thousands, decimals, and the signs that keep a number as text. The number itself is stored as it was
 // typed, since an import that an earlier release began can be finished only with the same rows.
 func oldNumberKey(number string) string {
-	if found := dressedNumber.FindStringSubmatch(number); found != nil {
-		number = found[1]
-	}
-	number = wholeNumber.ReplaceAllString(number, "$1")
+	number = wholeNumber.ReplaceAllString(protocol.BareMemberNo(number), "$1")
 	if groupedNumber.MatchString(number) {
 		number = strings.Join(strings.FieldsFunc(number, func(r rune) bool { return !unicode.IsDigit(r) }), "")
 	}
