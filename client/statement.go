@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -112,6 +113,25 @@ func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line
 			yield(protocol.Line{}, protocol.Errorf(BadCursor, "that cursor was given to a key that is shown other lines, as a till for staff is; go on with that key, or read the statement again without it"))
 		}
 	}
+}
+
+// CapLeft works out from an account's statement how much of a device's cap its confirmed payments have left.
+// As in the ledger, those of each four hours count until a day after the last of them.
+func (r Reader) CapLeft(ctx context.Context, account *protocol.AccountView, device protocol.DeviceView) (protocol.Amount, error) {
+	const day, slot = 24 * time.Hour, 4 * time.Hour
+	left, dayAgo, slotCounts := device.Cap, account.Time.Std().Add(-day), false
+	oldest := dayAgo.Truncate(slot)
+	for line, err := range r.Extract(ctx, &Extract{Account: account.Account, From: protocol.TimeOf(oldest), Newest: true}) {
+		if err != nil {
+			return 0, err
+		} else if line.Kind != protocol.MovedBySpend || line.Device != device.Device {
+			continue
+		}
+		if at := line.Confirmed.Std(); at.After(dayAgo) || slotCounts {
+			left, slotCounts = max(0, left-line.Amount), at.Before(oldest.Add(slot))
+		}
+	}
+	return left, nil
 }
 
 func (x *Extract) cursor() []byte {

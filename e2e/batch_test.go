@@ -47,6 +47,24 @@ func TestABatchIsCheckedWholeAndPaidOnce(t *testing.T) {
 	w.says(w.text("receive --device phone %s", w.do("receipt --device office 4").Receipt), "Good receipt")
 }
 
+func TestAPreviewCountsWhatACappedDeviceHasPaidThatDay(t *testing.T) {
+	w := sharedWorld(t)
+	ana := w.member("ana", "0")
+	w.member("mill", "2000", "office")
+	w.do("device cap CHARTER --recovery mill.key %d 800", w.do("status --device office").Device)
+	pay := func(amount string) string {
+		w.write(amount+".csv", "account,amount\n"+ana+","+amount+"\n")
+		return "pay --device office --fetch --timeout 1m --batch " + amount + ".csv --id " + amount
+	}
+	w.do("%s", pay("600"))
+	w.do("sync --device office --want 100")
+	w.do("pay --device office %s 50", ana) // which the ledger has not seen
+	w.refused("over_grant", "%s --preview", pay("151"))
+	w.do("%s --preview", pay("150"))
+	w.refused("over_grant", "%s", pay("151"))
+	w.do("%s", pay("150"))
+}
+
 func TestABatchThatIsKilledOrRunsTwiceAtOncePaysNobodyTwice(t *testing.T) {
 	w := sharedWorld(t)
 	w.write("wages.csv", "account,amount\n"+strings.Repeat(w.member("ana", "0")+",0.01\n", 200))

@@ -141,19 +141,37 @@ func (p *payer) previewBatch(s *session, bills []device.Bill) (device.Batch, err
 		return b, err
 	}
 	heard, err := s.device.LastHeard()
-	if b.Remaining = status.Remaining; err != nil || heard.Account == nil || canFetch(status, heard.Account, member.TotalOf(bills)) {
+	if b.Remaining = status.Remaining; err != nil || heard.Account == nil {
+		return b, err
+	}
+	if most, err := mostWithFetch(s, status, heard.Account); err != nil || member.TotalOf(bills) <= most {
 		return b, err
 	}
 	return b, refusal
 }
 
-func canFetch(status device.Status, account *protocol.AccountView, total protocol.Amount) bool {
+// mostWithFetch is what a device could pay once it had asked for credit.
+func mostWithFetch(s *session, status device.Status, account *protocol.AccountView) (protocol.Amount, error) {
 	self, _ := client.DeviceIn(account, status.Device)
+	if account.Paused || account.Suspended || self.ReceiveOnly {
+		return 0, nil
+	}
+	payments, err := s.device.Payments()
+	var unconfirmed protocol.Amount
+	for _, payment := range payments {
+		if payment.Seq > self.Tip {
+			unconfirmed += payment.Amount
+		}
+	}
+	capLeft := self.Cap
+	if err == nil && s.Client != nil && self.Cap != protocol.MaxAmount {
+		capLeft, err = s.reader().CapLeft(s.ctx, account, self)
+	}
 	own := status.Remaining
 	if status.Expired {
-		own = self.Escrow // a sync renews what it has not spent
+		own = self.Escrow - unconfirmed // a sync renews what it has not spent
 	}
-	return !account.Paused && !account.Suspended && !self.ReceiveOnly && total <= min(self.Cap, own+client.GapOf(status, account, total, time.Now()).Free)
+	return min(capLeft-unconfirmed, own+client.GapOf(status, account, 0, time.Now()).Free), err
 }
 
 func (b batch) Text(w io.Writer) {

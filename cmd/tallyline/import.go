@@ -415,8 +415,13 @@ func (j *importJob) writeAccounts(opened []protocol.AccountID) (cli.Result, erro
 	if j.Invite {
 		column = "invitation"
 	}
+	void, err := j.VoidInvitations(j.ctx, j.Client, j.keys[0], opened, j.progressed)
+	if err != nil {
+		return nil, fmt.Errorf("the accounts are open, but their invitations could not be checked; run the same command again: %w", err)
+	}
+	result.Void = len(void)
 	var text bytes.Buffer
-	if err := j.WriteCSV(&text, opened, column, j.link); err != nil {
+	if err := j.WriteCSV(&text, opened, void, column, j.link); err != nil {
 		return nil, err
 	}
 	return result, keyfile.Replace(result.File, text.Bytes())
@@ -428,6 +433,7 @@ type imported struct {
 	Credit   protocol.Amount `json:"credit,omitzero"`        // the sum of the balances above zero
 	Others   int             `json:"opened_before,omitzero"` // by another import of the same balances
 	Invited  bool            `json:"invited,omitzero"`
+	Void     int             `json:"void_invitations,omitzero"`
 	File     string          `json:"file"`
 	Unused   []string        `json:"unused_columns,omitempty"`
 }
@@ -440,6 +446,9 @@ func (i imported) Text(w io.Writer) {
 	fmt.Fprintf(w, "Imported %s and %s. The numbers and %s are in %s.\n", counted(i.Accounts, "account"), counted(i.Devices, "device"), keys, i.File)
 	if i.Others > 0 {
 		fmt.Fprintf(w, "Another import of these balances had opened the other %s. If its keys are lost, use `tallyline account invite`.\n", counted(i.Others, "account"))
+	}
+	if i.Void > 0 {
+		fmt.Fprintf(w, "The file leaves out %s, which expired, or became void when a steward or the clerk left or a loss was accepted. Use `tallyline account invite` for each of those members who has not joined.\n", counted(i.Void, "invitation"))
 	}
 	if i.Credit > 0 {
 		fmt.Fprintf(w, "The opening balances are in: %s above zero, and as much below.\n", i.Credit)

@@ -53,14 +53,19 @@ func (m Import) movesIn() bool {
 	return slices.ContainsFunc(m.Members, func(o protocol.Opening) bool { return o.MemberNo != "" || o.Balance != 0 })
 }
 
+// parts yields the members of each order.
+func (m Import) parts() iter.Seq[[]protocol.Opening] {
+	const rest = 256 // of an opening with all its devices
+	return chunks(m.Members, protocol.MaxOpenings, func(o *protocol.Opening) int { return len(o.Name) + rest })
+}
+
 // Orders returns the import's orders, unsigned.
 func (m Import) Orders() (orders Orders) {
-	const rest = 256 // of an opening with all its devices
 	first, part := 0, protocol.Action{Kind: protocol.OpenAccounts, Books: protocol.BooksOf(m.Members, m.Ref)}
 	if m.movesIn() {
 		part.Kind = part.Books.Kind()
 	}
-	for openings := range chunks(m.Members, protocol.MaxOpenings, func(o *protocol.Opening) int { return len(o.Name) + rest }) {
+	for openings := range m.parts() {
 		openings = slices.Clone(openings)
 		for i := range openings {
 			if openings[i].Recovery == (protocol.PublicKey{}) {
@@ -129,22 +134,29 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 }
 
 // WriteCSV lists the accounts that were opened. A recovery key that the import
-// made is written after prefix, which can turn it into a link.
-func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefix string) error {
+// made is written after prefix, which can turn it into a link. The rows in void get a note in its place.
+func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, void map[int]bool, column, prefix string) error {
 	headings := []string{"name", "account", "limit", column}
 	if m.movesIn() {
 		headings = append(headings, "member_no", "balance")
+	}
+	width := len(headings)
+	if len(void) > 0 {
+		headings = append(headings, "note")
 	}
 	rows := table.NewWriter(w, headings...)
 	for row, account := range opened {
 		if account == protocol.Reserve {
 			continue
 		}
-		member, key := m.Members[row], ""
-		if member.Recovery == (protocol.PublicKey{}) {
+		member, key, note := m.Members[row], "", ""
+		if void[row] {
+			note = "The invitation has ended. Unless the member has joined, invite the member again."
+		} else if member.Recovery == (protocol.PublicKey{}) {
 			key = prefix + m.Secret.RecoveryKey(row, account).Text()
 		}
-		rows.Row([]any{member.Name, account, member.Limit, key, member.MemberNo, member.Balance}[:len(headings)]...)
+		cells := []any{member.Name, account, member.Limit, key, member.MemberNo, member.Balance}[:width]
+		rows.Row(append(cells, note)[:len(headings)]...)
 	}
 	return rows.Flush()
 }

@@ -188,7 +188,12 @@ func (s Steward) Invitations(ctx context.Context, mailing Mailing) (string, erro
 	if !s.view(p).Invites {
 		return "", protocol.Errorf(protocol.NotAllowed, "only the steward who drafted an import can make its invitations")
 	}
+	list := steward.Import{Members: p.own.Members, Secret: s.secretOf(p.own), Invite: true}
+	void, err := list.VoidInvitations(ctx, s.client, s.key, p.Opened, func() {})
+	if err != nil {
+		return "", err
+	}
 	var text strings.Builder
-	err = steward.Import{Members: p.own.Members, Secret: s.secretOf(p.own)}.WriteCSV(&text, p.Opened, "invitation", mailing.Link)
+	err = list.WriteCSV(&text, p.Opened, void, "invitation", mailing.Link)
 	return text.String(), err
 }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,20 @@ func TestAClerksSameFileNeedsOnlyTheAllowanceForWhatIsLeft(t *testing.T) {
 
 	_, err := browser().Import(t.Context(), MemberFile{Text: file.Text + "Another,1\n"})
 	fixture.WantCode(t, err, protocol.BeyondClerk)
+}
+
+func TestAnImportHandsOutNoInvitationThatHasEnded(t *testing.T) {
+	committee, key := ledgertest.New(t), ledgertest.NewKey()
+	appoint := protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1_00, Accounts: 9}}
+	committee.Order(appoint)
+	clerk := Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), key}
+	ref := fixture.Must(clerk.Import(t.Context(), MemberFile{Text: "name,limit\nElm,1\nOak,1\n"}))
+	fixture.Must(clerk.Approve(t.Context(), Approval{Ref: ref}))
+	require.Equal(t, 2, strings.Count(fixture.Must(clerk.Invitations(t.Context(), Mailing{ref, "#invited/"})), "#invited/"))
+
+	committee.Order(protocol.Action{Kind: protocol.DismissClerk})
+	committee.Order(appoint)
+	file := fixture.Must(clerk.Invitations(t.Context(), Mailing{ref, "#invited/"}))
+	require.NotContains(t, file, "#invited/")
+	require.Equal(t, 2, strings.Count(file, "invite the member again"))
 }

@@ -1,0 +1,66 @@
+package steward
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// VoidInvitations returns the rows of an import whose invitations can no longer be accepted, as after a steward has left.
+// key is a steward's or the clerk's. It calls progressed for each answer.
+func (m Import) VoidInvitations(ctx context.Context, c *client.Client, key ed25519.PrivateKey, opened []protocol.AccountID, progressed func()) (map[int]bool, error) {
+	void, row := map[int]bool{}, 0
+	for members := range m.parts() {
+		var rows []int
+		for _, member := range members {
+			if m.Invite && row < len(opened) && opened[row] != protocol.Reserve && member.Recovery == (protocol.PublicKey{}) {
+				rows = append(rows, row)
+			}
+			row++
+		}
+		// One order's invitations end together, so the first that has not been accepted speaks for all.
+		ended := false
+		for _, row := range rows {
+			state, err := invitationState(ctx, c, key, m.Secret.RecoveryKey(row, opened[row]))
+			if progressed(); err != nil {
+				return nil, err
+			} else if ended = state == lapsed || state == lapsedOrUsed; state == stillOpen || state == lapsed {
+				break
+			}
+		}
+		for _, row := range rows {
+			if ended {
+				void[row] = true
+			}
+		}
+	}
+	return void, nil
+}
+
+type invitation int
+
+const (
+	stillOpen invitation = iota
+	used                 // or replaced
+	lapsed
+	lapsedOrUsed // the clerk may not read accounts, and so cannot tell
+)
+
+// invitationState tries to read the account with its invitation. Nodes always refuse that, but in another way if it is still open.
+func invitationState(ctx context.Context, c *client.Client, key ed25519.PrivateKey, invited protocol.RecoveryKey) (invitation, error) {
+	if _, err := c.Reader(invited.Private()).Account(ctx, invited.Account); protocol.CodeOf(err) == protocol.BadRecoveryKey {
+		return stillOpen, nil
+	} else if protocol.CodeOf(err) != protocol.NotAllowed {
+		return stillOpen, err
+	}
+	account, err := c.Reader(key).Account(ctx, invited.Account)
+	switch {
+	case protocol.CodeOf(err) == protocol.NotAllowed:
+		return lapsedOrUsed, nil
+	case protocol.CodeOf(err) == protocol.UnknownAccount, err == nil && (account.Vacant || account.Invited && account.Recovery == invited.Public()):
+		return lapsed, nil
+	}
+	return used, err
+}
