@@ -26,7 +26,7 @@ func (m Import) VoidInvitations(ctx context.Context, c *client.Client, key ed255
 			state, err := invitationState(ctx, c, key, m.Secret.RecoveryKey(row, opened[row]))
 			if progressed(); err != nil {
 				return nil, err
-			} else if ended = state == lapsed || state == lapsedOrUsed; state == stillOpen || state == lapsed {
+			} else if ended = state.isVoid(); state == stillOpen || state == lapsed {
 				break
 			}
 		}
@@ -48,6 +48,8 @@ const (
 	lapsedOrUsed // the clerk may not read accounts, and so cannot tell
 )
 
+func (i invitation) isVoid() bool { return i == lapsed || i == lapsedOrUsed }
+
 // invitationState tries to read the account with its invitation. Nodes always refuse that, but in another way if it is still open.
 func invitationState(ctx context.Context, c *client.Client, key ed25519.PrivateKey, invited protocol.RecoveryKey) (invitation, error) {
 	if _, err := c.Reader(invited.Private()).Account(ctx, invited.Account); protocol.CodeOf(err) == protocol.BadRecoveryKey {
@@ -63,4 +65,10 @@ func invitationState(ctx context.Context, c *client.Client, key ed25519.PrivateK
 		return lapsed, nil
 	}
 	return used, err
+}
+
+// InvitationIsVoid is VoidInvitations for one invitation.
+func InvitationIsVoid(ctx context.Context, c *client.Client, key ed25519.PrivateKey, invited protocol.RecoveryKey) (bool, error) {
+	state, err := invitationState(ctx, c, key, invited)
+	return state.isVoid(), err
 }

@@ -50,6 +50,7 @@ func main() {
 		"export":        signedIn(c, console.Steward.Export),
 		"books":         signedIn(c, console.Steward.Books),
 		"verifyBooks":   signedIn(c, console.Steward.VerifyBooks),
+		"isVoid":        signedIn(c, console.Steward.IsVoid),
 		"invitations":   signedIn(c, console.Steward.Invitations),
 		"discard":       signedIn(c, console.Steward.Discard),
 	})

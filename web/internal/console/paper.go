@@ -197,3 +197,17 @@ func (s Steward) Invitations(ctx context.Context, mailing Mailing) (string, erro
 	err = list.WriteCSV(&text, p.Opened, void, "invitation", mailing.Link)
 	return text.String(), err
 }
+
+// An Invitation is the Key of a Paper.
+type Invitation struct {
+	Key string `json:"key"`
+}
+
+// IsVoid reports whether an invitation has ended without being accepted.
+func (s Steward) IsVoid(ctx context.Context, given Invitation) (bool, error) {
+	invited, err := protocol.ParseRecoveryKey(given.Key)
+	if err != nil {
+		return false, err
+	}
+	return steward.InvitationIsVoid(ctx, s.client, s.key, invited)
+}

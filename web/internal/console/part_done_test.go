@@ -46,10 +46,14 @@ func TestAnImportHandsOutNoInvitationThatHasEnded(t *testing.T) {
 	ref := fixture.Must(clerk.Import(t.Context(), MemberFile{Text: "name,limit\nElm,1\nOak,1\n"}))
 	fixture.Must(clerk.Approve(t.Context(), Approval{Ref: ref}))
 	require.Equal(t, 2, strings.Count(fixture.Must(clerk.Invitations(t.Context(), Mailing{ref, "#invited/"})), "#invited/"))
+	paper := fixture.Must(clerk.entry(t.Context(), ref))
+	first := Invitation{clerk.secretOf(paper.own).RecoveryKey(0, paper.Opened[0]).Text()}
+	require.False(t, fixture.Must(clerk.IsVoid(t.Context(), first)))
 
 	committee.Order(protocol.Action{Kind: protocol.DismissClerk})
 	committee.Order(appoint)
 	file := fixture.Must(clerk.Invitations(t.Context(), Mailing{ref, "#invited/"}))
+	require.True(t, fixture.Must(clerk.IsVoid(t.Context(), first)))
 	require.NotContains(t, file, "#invited/")
 	require.Equal(t, 2, strings.Count(file, "invite the member again"))
 }

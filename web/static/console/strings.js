@@ -307,6 +307,7 @@ const words = {
     discardInvites: "Its invitations cannot be made again afterwards, unless the clerk imported them: the clerk's key and the same file always give the same ones. Remove it once the members have them.",
     seeAccount: "See the account",
     invitation: "Invitation",
+    invitationVoid: "The invitation has ended. Unless the member has joined, choose “Invite again” on the member's page.",
     invitationCode: "The invitation, as a QR code",
     invitationAbout: "The member scans this or opens the link. Whoever has it can take the account, so hand it over privately. It works once, within 30 days.",
     copy: "Copy the link",

@@ -182,6 +182,9 @@ async function invitation({ id, key }) {
     const save = async () => download("invitations.csv", "text/csv", await call("invitations", { id, link: invitationLink }));
     return h("section.card.stack", {}, h("p", {}, words.invitationsAbout), h("div.buttons", {}, action(words.invitations, save, ".primary")));
   }
+  if (await call("isVoid", { key })) {
+    return notice("warn", words.invitationVoid);
+  }
   const link = invitationLink + key;
   const copied = h("p.small", { role: "status" });
   const copy = async () => {
