@@ -147,6 +147,7 @@ func (d *Device) do(operation func() error) error {
 	} else if err := d.adoptOrders(); err != nil {
 		return err
 	}
+	d.checkOldRecord()
 	d.tick(protocol.TimeOf(d.config.Now()), d.config.Uptime())
 	refusal := operation()
 	if err := d.save(); err != nil {
@@ -155,6 +156,9 @@ func (d *Device) do(operation func() error) error {
 	if refusal == nil && !d.nested {
 		d.moveNames()
 		d.followTable()
+	} else if !d.nested { // a refusal may have changed the table too
+		d.noteReach()
+		_ = d.save()
 	}
 	return refusal
 }

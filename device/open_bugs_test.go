@@ -2,9 +2,6 @@ package device
 
 import (
 	"testing"
-	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
@@ -47,34 +44,4 @@ func TestADeviceIsNotBarredForAPaymentThatAPowerCutMadeItForget(t *testing.T) {
 	}
 	shop.expectBalance(10)
 	payer.expectBalance(-30)
-}
-
-// The lost device runs this build, and keeps to its lease.
-func TestALostDeviceAndItsMigratedSuccessorDoNotBothCallAReceiptGood(t *testing.T) {
-	if knownbug.Shown(t, 2320, "both devices call the receipt good") {
-		return
-	}
-	c, payer, _ := newPair(t)
-	tills := newAccount(t, c, 0, 2)
-	old, successor := tills[0], tills[1]
-	old.sync()
-	successor.sync()
-	require.NoError(t, old.KeepAccount(c.Account(old.Account)))
-	view := c.Account(old.Account)
-	view.Devices[0].Lost = true // as version 1 of the rules shows it, with no end to its turn
-	require.NoError(t, successor.KeepAccount(view))
-
-	record := successor.whole()
-	record[1], successor.memory = 1, new(Memory) // With no table, the formats differ only in their number.
-	require.NoError(t, successor.memory.Append(record))
-	successor.restart()
-	require.NoError(t, successor.KeepAccount(view))
-
-	c.Pass(time.Hour)
-	payer.sync()
-	receipt := payer.pay(old, 40).Receipt
-	old.expectPending(receipt, protocol.OK)
-	if fixture.Must(successor.Receive(receipt)).Doubt() == nil {
-		t.Error("both devices call the receipt good")
-	}
 }

@@ -39,13 +39,14 @@ const (
 	partTableVersion            // only in version 2: the first two numbers of a sales.Reach
 	partNameUsed                // a name's fingerprint
 	partStamps                  // the stamps
-	partInherited               // the state's inherited
+	partInherited               // only in version 2: a time, which no longer matters
 	partLog                     // blobs: all of the log's entries, and its heads
 	partOrder                   // blobs: a standing order's ID, and the order unless it is cancelled
 	partRipening                // the ripening
 	partReach                   // a sales.Reach
 	partOrdersMoved             // nothing
 	partMissedNews              // the state's missedNews
+	partMark                    // the state's mark
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -178,9 +179,8 @@ func (s *state) whole() []byte {
 		record = n.appendPart(record)
 	}
 	record = s.turns.appendPart(s.appendAnswers(record))
-	record = appendUnlessZero(record, partInherited, s.inherited)
 	record = appendUnlessZero(record, partLatestPaid, s.latestPaid)
-	record = s.appendOrders(s.appendVersion(s.ripening.appendPart(record)))
+	record = s.appendOrders(s.appendMark(s.appendVersion(s.ripening.appendPart(record))))
 	s.unsaved = nil
 	return record
 }
@@ -206,7 +206,7 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 		}
 		if s.stored += len(record); i == 0 && s.inVersion1() { // That format began a new list at each loss.
 			epoch := s.roster.Epoch()
-			s.stamps = stamps{Newest: epoch, AtHome: epoch, Stopped: epoch, Confirmed: epoch}
+			s.old.first.Epoch, s.stamps = epoch, stamps{Newest: epoch, AtHome: epoch, Stopped: epoch, Confirmed: epoch}
 		}
 	}
 	inLog := func(seq uint64) bool { return s.log.base.Seq <= seq && seq <= s.log.end.Seq }
@@ -290,6 +290,8 @@ func (s *state) readPart(c *codec.Codec) {
 		s.ordersMoved = true
 	case partTableVersion:
 		s.noted.Version, s.noted.Billed = uint64(readNumber(c)), readNumber(c)
+	case partMark:
+		s.walkMark(c)
 	case partReach:
 		s.noted.Walk(c)
 	case partReceived, partForgotten, partRival, partAnswer, partPaged, partShelved, partWaits, partCounted:
@@ -304,7 +306,7 @@ func (s *state) readPart(c *codec.Codec) {
 	case partStamps:
 		c.Struct(&s.stamps)
 	case partInherited:
-		s.inherited = protocol.Time(readNumber(c))
+		readNumber(c)
 	case partStray:
 		s.readStray(c)
 	case 0, partStart:

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"math/bits"
 
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -27,13 +28,14 @@ type state struct {
 	ordersMoved bool // see adoptOrders
 
 	ripening   ripening
-	inherited  protocol.Time // a turn from up to this time began under release 1.0.0
 	latestPaid protocol.Time // the latest date of any single request that it has paid
 
 	usedNames  []int64 // the fingerprints of those that are not Brief
 	namesMoved bool    // the table has some of the answers
 	// noted is the table's Reach as the record has it, and reached as this program last saw it.
 	noted, reached sales.Reach
+	// mark is the last commit of its table that the record has, and lastMark the last that this program saw.
+	mark, lastMark ordered.Mark
 	recorded       uint64   // the table has taken in the log up to here, during this operation
 	old            *upgrade // nil once it is upgraded
 

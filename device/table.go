@@ -39,7 +39,7 @@ func (d *Device) edit(work func(*sales.Table)) error {
 	} else if err := d.save(); err != nil {
 		return err
 	}
-	return d.orAfresh(d.storage.Store(), work)
+	return d.orRebuilt(d.storage.Store(), work)
 }
 
 // consult is edit for paying and syncing, which must go on whatever has become of the table. It may save nothing.
@@ -57,7 +57,7 @@ func (d *Device) consult(look func(*sales.Table)) error {
 		return err
 	}
 	looked := false
-	err := d.orAfresh(store, func(t *sales.Table) { look(t); looked = true })
+	err := d.orRebuilt(store, func(t *sales.Table) { look(t); looked = true })
 	if looked {
 		return nil
 	} else if errors.Is(err, ordered.ErrCorrupt) {
@@ -67,43 +67,28 @@ func (d *Device) consult(look func(*sales.Table)) error {
 	return err
 }
 
-// orAfresh is transact, but goes on with an empty table if the store has lost rows beyond its own mending.
-func (d *Device) orAfresh(store ordered.Store, work func(*sales.Table)) error {
-	err := d.transact(store, work)
-	damaged, erasable := store.(ordered.Erasable)
-	if !erasable || !errors.Is(err, ordered.ErrCorrupt) {
-		return err
-	}
-	// The record comes first, so that the empty table counts as having lost rows even if the program dies here.
-	d.noted.Version = max(d.noted.Version, d.reached.Version, 1)
-	d.unsaved = d.appendVersion(d.unsaved)
-	if err := d.save(); err != nil {
-		return err
-	} else if damaged.Erase(true) != nil {
-		return ordered.ErrCorrupt
-	}
-	return d.transact(store, work)
-}
-
 func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 	var t *sales.Table
-	err := store.Update(func(w ordered.Writer) error {
+	err := d.update(store, func(w ordered.Writer) error {
 		t = sales.Open(w, sales.Context{
 			Standpoint: sales.Standpoint{Roster: d.roster, Dropped: d.Life&dropped != 0, AtHome: d.atHome()},
 			Owner:      d.owner(), Account: d.Account, Device: d.Device, Log: (*ownPayments)(&d.state),
 			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window, DropLines: d.config.DropLines, MissedNews: d.missedNews,
 		})
-		if t.Version < d.noted.Version { // both copies have been deleted, or put back from a backup
+		if t.Version < d.noted.Version { // it is being rebuilt, or a store that is not Twinned has gone back
 			t.Lose(d.noted)
 		}
 		if t.JustLost() {
 			d.damage = max(d.damage, noticed)
 		}
+		if d.old == nil {
+			t.EndCopy()
+		}
 		work(t)
 		t.Close()
 		return nil
 	})
-	if err == nil && d.old == nil {
+	if err == nil {
 		d.reached = t.Reach
 	}
 	return err
@@ -118,16 +103,26 @@ func (d *Device) followTable() {
 	if d.trim(d.recorded); d.log.base.Seq > base {
 		d.noteCore()
 	}
+	d.recorded = 0
+	d.noteReach()
+	_ = d.save()
+}
+
+// noteReach notes how far the table has got. One that an upgrade is still filling counts for nothing.
+func (d *Device) noteReach() {
+	if d.old != nil {
+		return
+	}
 	reach := d.noted
 	if d.reached.Version > reach.Version {
 		reach = d.reached
 	}
 	reach.Billed = max(d.noted.Billed, d.reached.Billed)
-	if d.recorded = 0; reach != d.noted {
+	if reach != d.noted {
 		d.noted = reach
 		d.unsaved = d.appendVersion(d.unsaved)
 	}
-	_ = d.save()
+	d.noteMark(d.lastMark)
 }
 
 func (s *state) appendVersion(b []byte) []byte {

@@ -24,7 +24,7 @@ func (d *Device) Together(work func(*Device)) {
 			return err
 		}
 		reached := d.reached
-		err := d.storage.Store().Update(func(w ordered.Writer) error {
+		err := d.update(d.storage.Store(), func(w ordered.Writer) error {
 			held.rows = w
 			d.lend(inner, work)
 			held.failure = d.save() // first, as in edit

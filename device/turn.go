@@ -69,13 +69,12 @@ func (t *turns) appendPart(b []byte) []byte {
 
 // hasTurn reports whether a payment that names no device, and was made under a grant of some time, falls in one of the device's turns.
 // A device that was reported lost may not have heard. So each holds its turn on a lease, and the next waits until that has run out.
-// Release 1.0.0 had no lease, so a turn that began under it has nothing to wait for.
 func (d *Device) hasTurn(turn Turn, grantedAt protocol.Time, view *protocol.AccountView) bool {
 	if view == nil || grantedAt >= max(d.ownTurns().Time, d.Heard.Time).Add(protocol.TurnLease) {
 		return false
 	}
 	for _, older := range view.Devices {
-		if older.Lost && older.Device < d.Device && turn.Since > d.inherited && grantedAt < cmp.Or(older.TurnEnds, turn.Since.Add(protocol.TurnLease)) {
+		if older.Lost && older.Device < d.Device && turn.Since != 0 && grantedAt < cmp.Or(older.TurnEnds, turn.Since.Add(protocol.TurnLease)) {
 			return false
 		}
 	}

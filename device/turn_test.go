@@ -2,9 +2,11 @@ package device
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -34,7 +36,7 @@ func TestATurnKeepsItsDateUntilARollbackUndoesTheLoss(t *testing.T) {
 	}
 }
 
-func TestOnlyASuccessorFromBeforeTheUpgradeNeedNotWaitForItsTurn(t *testing.T) {
+func TestASuccessorWaitsForItsTurnEvenIfThatBeganBeforeTheUpgrade(t *testing.T) {
 	for _, migrated := range []bool{false, true} {
 		c, _, till := newPair(t)
 		now, self := protocol.TimeOf(c.Now()), till.Identity().Device
@@ -48,8 +50,39 @@ func TestOnlyASuccessorFromBeforeTheUpgradeNeedNotWaitForItsTurn(t *testing.T) {
 			till.restart()
 			require.NoError(t, till.KeepAccount(view))
 			turns := till.ownTurns()
-			require.Equal(t, []bool{migrated, migrated}, []bool{till.hasTurn(turns.Takes, now+1, view), till.hasTurn(turns.Refunds, now+1, view)})
+			till.Heard.Time = now.Add(protocol.TurnLease) // which renews its own lease
+			for at, want := range map[protocol.Time]bool{now + 1: false, till.Heard.Time - 1: false, till.Heard.Time: true} {
+				require.Equal(t, []bool{want, want}, []bool{till.hasTurn(turns.Takes, at, view), till.hasTurn(turns.Refunds, at, view)})
+			}
 			require.False(t, till.hasTurn(turns.Takes, now-1, view), "that was the lost device's")
 		}
+	}
+}
+
+// The lost device runs this build, and keeps to its lease.
+func TestALostDeviceAndItsMigratedSuccessorDoNotBothCallAReceiptGood(t *testing.T) {
+	c, payer, _ := newPair(t)
+	tills := newAccount(t, c, 0, 2)
+	old, successor := tills[0], tills[1]
+	old.sync()
+	successor.sync()
+	require.NoError(t, old.KeepAccount(c.Account(old.Account)))
+	view := c.Account(old.Account)
+	view.Devices[0].Lost = true // as version 1 of the rules shows it, with no end to its turn
+	require.NoError(t, successor.KeepAccount(view))
+
+	record := successor.whole()
+	record[1], successor.memory = 1, new(Memory) // With no table, the formats differ only in their number.
+	require.NoError(t, successor.memory.Append(record))
+	successor.restart()
+	require.NoError(t, successor.KeepAccount(view))
+
+	old.Device.config.Light, successor.Device.config.Light = false, false // a light device takes no turns
+	c.Pass(time.Hour)
+	payer.sync()
+	receipt := payer.pay(old, 40).Receipt
+	old.expectPending(receipt, protocol.OK)
+	if fixture.Must(successor.Receive(receipt)).Doubt() == nil {
+		t.Error("both devices call the receipt good")
 	}
 }

@@ -64,25 +64,22 @@ func (o *version2) read(home Home) (err error) {
 // rewrite puts the rows in their present forms, still in memory.
 func (o *version2) rewrite(d *Device) error {
 	if o.whole {
-		if err := d.transact(o.rows, func(*sales.Table) {}); !errors.Is(err, ordered.ErrCorrupt) {
+		if err := d.transact(o.rows, (*sales.Table).BeginCopy); !errors.Is(err, ordered.ErrCorrupt) {
 			return err
 		}
 	}
-	d.noted.Version = max(d.noted.Version, 1) // so that the new table counts as having lost rows
-	fresh := ordered.Memory()
-	err := o.rows.View(func(r ordered.Reader) error {
-		return d.transact(fresh, func(t *sales.Table) { t.AdoptRemains(r) })
-	})
-	if err != nil && !errors.Is(err, ordered.ErrCorrupt) {
+	fresh, err := d.salvage(o.rows, (*sales.Table).AdoptOldRemains)
+	if err != nil {
 		return err
 	}
 	o.rows, o.whole = fresh, true
-	return nil
+	return d.transact(o.rows, (*sales.Table).BeginCopy)
 }
 
 // rowsInAStep bounds what one transaction of the upgrade writes.
 const rowsInAStep = 20_000
 
+// copyTo writes only the rows that differ, so it goes on from where an earlier try was cut off.
 func (o *version2) copyTo(store ordered.Store, d *Device) error {
 	if err := o.read(d.storage); err != nil {
 		return err
@@ -99,7 +96,12 @@ func (o *version2) copyTo(store ordered.Store, d *Device) error {
 		}
 		bounds = append(bounds, nil)
 		for i, from := range bounds[:len(bounds)-1] {
-			err := store.Update(func(w ordered.Writer) error {
+			err := d.update(store, func(w ordered.Writer) error {
+				for key := range w.Ascend(from, bounds[i+1]) {
+					if r.Get(key) == nil {
+						w.Delete(key)
+					}
+				}
 				for key, value := range r.Ascend(from, bounds[i+1]) {
 					w.Put(key, value)
 				}

@@ -72,7 +72,7 @@ The last two changes gained too little to tell from the noise. The target is sti
 **Upgrading a busy till.** The release's own code aged a till for 30 days, with some look-ups stubbed out to make that quicker: 600,000 lines, 56,000 kept receipts and 153 MB. Its folder was upgraded in 18 and 20 s, with 124 MB of memory, and then took 118 MB.
 Chromium took 82 s at its full speed, in one run. We did not time it slowed; a cheap phone would need several minutes, and would begin again if the wallet were closed. Natively, a third of the time goes to adding rows, and over a quarter to decoding the old JSON.
 
-**A migrated successor** does not wait for the lease of [435](bugs/435-lost-till-still-in-use.md). We considered exempting only payments from before the upgrade. But a lost device that never finds signal still runs the release, which has no lease, so the wait would buy no guarantee.
+**A migrated successor** did not wait, until [2320](bugs/2320-a-migrated-successor-does-not-wait.md) was fixed, for the lease of [435](bugs/435-lost-till-still-in-use.md). We considered exempting only payments from before the upgrade. But a lost device that never finds signal still runs the release, which has no lease, so the wait would buy no guarantee.
 
 **Lines.** We count every file but tests and test data in `device`, `client`, `member`, `web/internal/wallet`, `web/internal/vault`, `web/cmd/wallet` and `web/static/wallet`. That gives 16,758 at the release, 21,154 with the table, and 22,192 at ab03683f.
 [The exchange](one-exchange.md) added 164 of those, the record's stamps 88 and the changes above 58. A search for repeated runs of five lines found no shared logic, and one for functions that nothing calls found next to nothing. Going below the release would take giving up features, such as the ordered store, the upgrade or salvage.

@@ -15,20 +15,28 @@ Receipts, bills, events and undelivered webhooks cannot be fetched again. Their 
 `ordered.Twin` keeps the tree of pages that browsers already used, twice. It knows nothing of what rows mean, so a new kind of row is safe with no further work.
 
 - Page 0 of each copy is an index, with a count of commits and the checksum of every other page. So a page that is damaged, missing or out of date is never believed.
-- A change is acknowledged only when both copies have it. After a crash the later index wins, and the other copy is made again from it.
+- A change is acknowledged only when both copies have it.
 - Each read checks both copies, and each commit checks two more pages in rotation, so that damage does not gather unseen.
 - In a folder, each copy is a file that never writes over a block in use. Both files take their new pages before either commits, so a full disk changes neither. In a browser, one transaction writes both.
-- If neither copy has a page, the device starts an empty table, and gives the notice `unreadable`. Its log notes how far the table had got, so it also notices when both copies are deleted or put back.
 
-Both copies are on one disk, or in one browser's database, so this is no backup. A second-release table that is already damaged when it is upgraded has no second copy. `AdoptRemains` keeps what can be read of it.
+Both copies are on one disk, or in one browser's database, so this is no backup.
 
-If both copies are put back together, the log shows that only when receipts, bills, requests, events or names were written in between. A webhook that was delivered in between is sent again, under its old ID.
+## Which copy counts
 
-A model that read the change found three more limits, and reproduced none of them:
+At first nothing tied the log to its table, so the device guessed which files belonged together. Bugs 2245, 2246, 2248, 2400 and 2401 came from that.
 
-- One page that is bad in both copies empties the whole table. A folder keeps the files aside, and a browser cannot.
-- If the two files are of different tables, `sales.twin` wins, even if it is the older. `sales.db` is kept aside.
-- A log of an earlier format that is put back repeats the upgrade, which erases the present copies.
+Each page now carries a mark: its device, the number of its table, and its commit. A device's marks only rise, and its log notes the last. **The table is the device's newest commit whose pages are all there, in one copy or the other, if that is no older than the log's mark.** The other copy is made again from it. A file of another table or a later commit is set aside, and not deleted.
+
+If there is no such commit, the device has lost something. It notes the next table's number in its log, gathers every leaf that passes its checksum, builds the next table from their rows, and gives the notice `unreadable`. Where the newest version of a page is gone, it takes an older one, and doubts what may be out of date.
+A browser replaces both copies in one write. A folder sets its files aside first, and gathers from those too, so a kill loses none of the remains.
+
+| Option | Why not |
+|---|---|
+| The log names its table by a random number | A log that is put back would then disown a newer table. |
+| The log notes only the changes that cannot be fetched again | That list was kept by hand, and missed some. |
+| Patch a hole in the tree, and go on with the same table | Rows and their indexes would disagree. |
+
+The log's note comes after the commit, and the operation succeeds even if the note cannot be written. The next operation writes it.
 
 ## Cost
 

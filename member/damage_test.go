@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -259,4 +260,175 @@ func TestFilesThatAreBothDamagedAreKept(t *testing.T) {
 	}
 	s.trade(1)
 	require.Len(t, fixture.Must(fs.Glob(os.DirFS(string(dir)), "sales.*.damaged-*")), 2)
+}
+
+// kept counts the bills and the receipts that the shop still has.
+func (s *tradingShop) kept() (bills, receipts int) {
+	for n := range s.bills {
+		if _, err := s.Issued(fmt.Sprint("order-", n)); err == nil {
+			bills++
+		}
+	}
+	return bills, len(fixture.Must(s.Device.Receipts()))
+}
+
+// spoil changes a byte wherever one copy has a text.
+func (s *tradingShop) spoil(copy int, text string) {
+	pieces := s.pieces(copy)
+	for number, piece := range pieces {
+		pieces[number] = bytes.ReplaceAll(piece, []byte(text), []byte("?"+text[1:]))
+	}
+	s.replace(copy, pieces)
+}
+
+func TestAPageThatNeitherCopyHasCostsOnlyItsOwnRows(t *testing.T) {
+	inEachPlace(t, 2, func(t *testing.T, s *tradingShop, _ *rand.Rand) {
+		for range 5 {
+			s.trade(3)
+		}
+		const filler = "a row that fills its page"
+		require.NoError(t, s.Device.Edit(func(t *sales.Table) {
+			for _, name := range []string{"filler 1", "filler 2", "filler 3"} {
+				t.KeepMemo([]byte(name), bytes.Repeat([]byte(name+filler), 600))
+			}
+		}))
+		if s.spoil(0, "2"+filler); strings.HasSuffix(t.Name(), "0") {
+			s.spoil(1, "2"+filler)
+		} else {
+			s.replace(1, nil)
+		}
+		s.restart()
+		require.NoError(t, s.Device.CheckTable())
+		require.Equal(t, []device.Notice{{Kind: device.ListUnreadable}}, fixture.Must(s.Device.Notices()))
+		bills, receipts := s.kept()
+		require.Equal(t, []int{15, 5}, []int{bills, receipts})
+		for _, r := range fixture.Must(s.Device.Unsettled()) {
+			s.ledger.Confirm(fixture.Must(s.Device.HandIn(r)))
+		}
+		require.EqualValues(t, 5_00, s.ledger.Account(s.Device.Identity().Account).Balance)
+	})
+}
+
+// ids notes the ID of each piece of news, and fails if one has had another.
+type ids map[string]string
+
+func (known ids) add(t *testing.T, events []member.Event) {
+	for _, e := range events {
+		if e.Type == "events.lost" || slices.Contains(slices.Collect(maps.Values(known)), e.ID) {
+			continue
+		}
+		news := e.Type + string(fixture.Must(json.Marshal(e.Data)))
+		require.Empty(t, known[news], "it has come again under a new ID: %s", news)
+		known[news] = e.ID
+	}
+}
+
+func TestLong_RandomPairsOfFaultsAreNoticedAndRepeatNothing(t *testing.T) {
+	inEachPlace(t, 12, func(t *testing.T, s *tradingShop, random *rand.Rand) {
+		var earlier [2][]map[uint64][]byte
+		told := ids{}
+		for round := range 8 {
+			for copy := range earlier {
+				earlier[copy] = append(earlier[copy], s.pieces(copy))
+			}
+			for range 1 + random.IntN(5) {
+				if s.trade(1 + random.IntN(9)); random.IntN(3) == 0 {
+					s.sync(s.payer)
+					s.sync(s.Account)
+				}
+			}
+			events := fixture.Must(s.Events(sales.Place{}, math.MaxInt))
+			told.add(t, events)
+			want, back := s.saved(), random.IntN(round+1)
+			for copy := range earlier {
+				s.replace(copy, harmed(s.pieces(copy), earlier[copy][back], random))
+			}
+			if random.IntN(2) == 0 { // or else a program that is running meets it
+				s.restart()
+			}
+			require.NoError(t, s.Device.CheckTable())
+			notices, whole := fixture.Must(s.Device.Notices()), s.saved() == want
+			s.ledger.Pass(time.Minute)
+			s.sync(s.payer)
+			s.sync(s.Account)
+			later := fixture.Must(s.Events(events[len(events)-1].Place, math.MaxInt))
+			if told.add(t, later); whole {
+				require.Empty(t, notices, "round %d", round)
+			} else {
+				require.Equal(t, []device.Notice{{Kind: device.ListUnreadable}}, notices, "round %d", round)
+				require.Equal(t, "events.lost", later[0].Type, "round %d", round)
+				require.NoError(t, s.Device.Seen(notices))
+			}
+			confirmed := 0
+			for news := range told {
+				if strings.HasPrefix(news, "bill.confirmed") || strings.HasPrefix(news, "incoming.confirmed") {
+					confirmed++
+				}
+			}
+			require.Equal(t, len(s.receipts), confirmed, "round %d: each sale is told of once", round)
+			require.EqualValues(t, 1_00*len(s.receipts), fixture.Must(s.Takings(0, math.MaxInt64)).Total, "round %d", round)
+			s.restart()
+			for n, receipt := range s.receipts {
+				verdict, err := s.show(receipt)
+				require.True(t, err != nil || verdict.Outcome != member.Good, "round %d: receipt %d is good twice", round, n)
+				paid, err := s.payWage(n)
+				require.True(t, !paid.Repeated.IsZero() || protocol.CodeOf(err) == device.NameUsed, "wage %d: %v", n, err)
+			}
+		}
+	})
+}
+
+func TestBothCopiesPutBackByOneCommitAreNoticed(t *testing.T) {
+	inEachPlace(t, 2, func(t *testing.T, s *tradingShop, _ *rand.Rand) {
+		bill := fixture.Must(s.Issue("hay", 1_00, ""))
+		receipt := fixture.Must(s.payer.Pay(t.Context(), nil, device.Name{Text: "hay"}, fixture.Must(s.payer.Read(bill.Request)))).Receipt
+		verdict := fixture.Must(s.show(receipt))
+		if strings.HasSuffix(t.Name(), "0") {
+			s.sync(s.payer)
+			s.sync(s.Account)
+		}
+		untold := [2]map[uint64][]byte{s.pieces(0), s.pieces(1)}
+		require.NoError(t, s.Told(verdict.Ticket))
+		for copy, pieces := range untold {
+			s.replace(copy, pieces)
+		}
+		s.restart()
+		again, err := s.show(receipt)
+		require.True(t, err != nil || again.Outcome != member.Good, "the receipt is good twice")
+		require.Equal(t, []device.Notice{{Kind: device.ListUnreadable}}, fixture.Must(s.Device.Notices()))
+	})
+}
+
+func TestBillsThatWerePaidInPartsOrRefundedAreNotToldOfAgainAfterALoss(t *testing.T) {
+	inEachPlace(t, 2, func(t *testing.T, s *tradingShop, _ *rand.Rand) {
+		inParts := fixture.Must(s.Issue("hay", 2_00, ""))
+		earlier := [2]map[uint64][]byte{s.pieces(0), s.pieces(1)}
+		for part := range 2 {
+			draft := fixture.Must(s.payer.Read(fixture.Must(s.Issued(inParts.ID)).Request))
+			draft.Amount = 1_00
+			fixture.Must(s.payer.Pay(t.Context(), nil, device.Name{Text: fmt.Sprint(part)}, draft))
+			s.sync(s.payer)
+			s.sync(s.Account)
+		}
+		if strings.HasSuffix(t.Name(), "0") {
+			s.trade(1)
+			fixture.Must(s.Device.Pay(device.Refunding(fixture.Must(s.Device.Receipts())[0])))
+			s.sync(s.Account)
+			s.sync(s.payer)
+			s.sync(s.Account)
+			earlier = [2]map[uint64][]byte{s.pieces(0), s.pieces(1)}
+			fixture.Must(s.Issue("oats", 1_00, ""))
+		}
+		told := fixture.Must(s.Events(sales.Place{}, 99))
+		for copy, pieces := range earlier {
+			s.replace(copy, pieces)
+		}
+		s.sync(s.Account)
+		for _, e := range fixture.Must(s.Events(told[len(told)-1].Place, 99))[1:] {
+			require.True(t, slices.ContainsFunc(told, func(old member.Event) bool { return old.ID == e.ID }), e.Type)
+		}
+		for _, paid := range fixture.Must(device.FromTable(s.Device, func(t *sales.Table) []sales.PaidBill { return t.UntoldBills(nil) })) {
+			require.True(t, paid.Repeated, "a sync may have listed %s before", paid.ID)
+		}
+	})
 }

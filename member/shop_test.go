@@ -231,7 +231,9 @@ func TestWhicheverPageIsDamagedEachPaymentKeepsItsOneEvent(t *testing.T) {
 	}
 	want, pages := fixture.Must(till.Events(sales.Place{}, 100)), till.inPages()
 	require.Len(t, want, 93)
+	log := till.memory.Clone()
 	for _, number := range fixture.Must(pages.Numbers()) {
+		till.memory = log.Clone()
 		damaged := &orderedtest.Pages{Stored: maps.Clone(pages.Stored)}
 		damaged.Stored[number], till.memory.Rows = []byte{}, ordered.TwinIn(damaged)
 		w.play(step{"till", "syncs"})

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,10 +71,15 @@ func (p *phone) restart() *device.Memory {
 	return p.memory
 }
 
+// tablesInPages makes each such table newer than any that a log has noted.
+var tablesInPages atomic.Uint32
+
 // inPages moves the table into a store such as a browser has.
 func (p *phone) inPages() *orderedtest.Pages {
 	pages := new(orderedtest.Pages)
-	fixture.Must(0, ordered.TwinIn(pages).Update(ordered.CopyOf(p.memory.Store())))
+	store := ordered.TwinIn(pages)
+	store.Expect(ordered.Mark{Table: tablesInPages.Add(1)})
+	fixture.Must(0, store.Restart(p.memory.Store()))
 	p.memory.Rows = ordered.TwinIn(pages)
 	return pages
 }

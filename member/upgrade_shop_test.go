@@ -119,3 +119,68 @@ func TestLong_DamageToTheFrozenShopsTableIsNeverSilent(t *testing.T) {
 	}
 	require.Greater(t, withReceipt, noticed*9/10, "only damage to its own row costs the receipt")
 }
+
+func TestTheFrozenShopsEventsDoNotComeAgainUnderNewIDs(t *testing.T) {
+	for _, putBack := range []bool{false, true} {
+		f := copyFrozenShop(t)
+		a, _ := f.open(math.MaxInt)
+		told, dir := fixture.Must(a.Events(sales.Place{}, 99)), inFolder(f.dir)
+		var earlier [2]map[uint64][]byte
+		if putBack {
+			earlier = [2]map[uint64][]byte{dir.pieces(0), dir.pieces(1)}
+		}
+		fixture.Must(a.Issue("hay", 1_00, ""))
+		newest := fixture.Must(a.Sales(t.Context(), nil, member.Search{Limit: 99})).Payments
+		newest = slices.DeleteFunc(newest, func(p *sales.Payment) bool { return !p.Listed })
+		for copy, pieces := range earlier {
+			dir.replace(copy, pieces)
+		}
+		later := fixture.Must(a.Events(told[len(told)-1].Place, 99))
+		require.Greater(t, int64(later[0].Data.(*sales.Loss).Since), newest[0].Time, "the statement would bring that one again")
+		for _, e := range later[1:] {
+			require.Equal(t, "bill.pending", e.Type, "only the doubt of its open receipt is news")
+		}
+	}
+}
+
+func TestWhateverIsPutBackFromBeforeTheUpgradeNoBillIsLost(t *testing.T) {
+	for frozen, choices := range map[string][]string{"till": {"log", "*"}, "shop": {"log", "*", "sales.db", "log, with no twin"}} {
+		for _, choice := range choices {
+			f := copyFrozen(t, "../testdata/frozen/"+frozen)
+			a, _ := f.open(math.MaxInt)
+			fixture.Must(a.Issue("hay", 1_00, ""))
+			receipts, backup := fixture.Must(a.Device.Receipts()), copyFrozen(t, "../testdata/frozen/"+frozen).dir
+			pattern, _, noTwin := strings.Cut(choice, ",")
+			for _, name := range fixture.Must(fs.Glob(os.DirFS(backup), pattern)) {
+				require.NoError(t, os.Rename(filepath.Join(backup, name), filepath.Join(f.dir, name)))
+			}
+			if noTwin {
+				inFolder(f.dir).replace(1, nil)
+			}
+			for range 2 {
+				if a, _ = f.open(math.MaxInt); choice != "sales.db" {
+					_, err := a.Device.Pay(device.Bill{To: 2, Amount: 1})
+					fixture.WantCode(t, err, device.RestoredCopy)
+				}
+				fixture.Must(a.Issued("hay"))
+				require.Equal(t, receipts, fixture.Must(a.Device.Receipts()), "%s: %s", frozen, choice)
+				require.NotContains(t, fixture.Must(a.Device.Notices()), device.Notice{Kind: device.ListUnreadable}, "%s: %s", frozen, choice)
+			}
+		}
+	}
+}
+
+func TestAnOldFolderThatIsPutBackAddsWhatTheTableHasLost(t *testing.T) {
+	f, restored := copyFrozenShop(t), copyFrozenShop(t)
+	a, _ := f.open(math.MaxInt)
+	handIn := fixture.Must(a.Device.HandIn(fixture.Must(a.Device.Unsettled())[0]))
+	for copy := range 2 {
+		inFolder(f.dir).replace(copy, nil)
+	}
+	fixture.Must(a.Issue("hay", 1_00, ""))
+	require.NoError(t, os.Rename(inFolder(f.dir).path(1), inFolder(restored.dir).path(1)))
+	a, _ = restored.open(math.MaxInt)
+	fixture.Must(a.Issued("hay"))
+	require.Equal(t, sales.IsAccepted, fixture.Must(a.Issued("accepted")).State)
+	require.Equal(t, handIn, fixture.Must(a.Device.HandIn(fixture.Must(a.Device.Unsettled())[0])))
+}

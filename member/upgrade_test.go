@@ -3,6 +3,8 @@ package member_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -17,8 +19,8 @@ import (
 	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -93,8 +95,10 @@ type tiringStore struct {
 func (s tiringStore) SetOldTableAside() error { return s.of.write(s.Successor.SetOldTableAside) }
 func (s tiringStore) DropOldTable() error     { return s.of.write(s.Successor.DropOldTable) }
 
-func (s tiringStore) Erase(keep bool) error {
-	return s.of.write(func() error { return s.Successor.Erase(keep) })
+func (s tiringStore) Erase() error { return s.of.write(s.Successor.Erase) }
+
+func (s tiringStore) Restart(rows ordered.Store) error {
+	return s.of.write(func() error { return s.Successor.Restart(rows) })
 }
 
 func (s tiringStore) Update(f func(ordered.Writer) error) error {
@@ -167,9 +171,6 @@ func TestTheFrozenTillIsUpgradedWholeWhereverThatIsCutOff(t *testing.T) {
 }
 
 func TestALogFromBeforeTheUpgradeErasesNoTable(t *testing.T) {
-	if knownbug.Shown(t, 2248, "has no bill") {
-		return
-	}
 	f := copyFrozenTill(t)
 	a, _ := f.open(math.MaxInt)
 	fixture.Must(a.Issue("hay", 1_00, ""))
@@ -213,8 +214,9 @@ func TestTheFrozenTillIsUpgradedThoughOneOfItsListsIsDamaged(t *testing.T) {
 	for list, check := range map[string]func(*frozenTill, *device.Device) bool{
 		"history/statement-2": func(_ *frozenTill, d *device.Device) bool { return fixture.Must(d.Statement()).Lacks() },
 		"history/statement":   func(_ *frozenTill, d *device.Device) bool { return fixture.Must(d.Statement()).Top == 0 },
-		"shelf/bills": func(_ *frozenTill, d *device.Device) bool {
-			return slices.Contains(fixture.Must(d.Notices()), device.Notice{Kind: device.ListUnreadable})
+		"shelf/bills": func(f *frozenTill, _ *device.Device) bool {
+			later, _ := f.open(math.MaxInt)
+			return slices.Contains(fixture.Must(later.Device.Notices()), device.Notice{Kind: device.ListUnreadable})
 		},
 		"shelf/hand-ins-1": func(f *frozenTill, d *device.Device) bool {
 			require.NoError(f, d.Learn(d.Roster().FollowText([]byte(f.Loss))))
@@ -317,16 +319,108 @@ func TestATillWithNoRoomDoesNotCopyItsHistoryForEachPayment(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeThatIsCutOffAgainAndAgainStillFinishes(t *testing.T) {
-	if knownbug.Shown(t, 2035, "begins again") {
-		return
+// A busy till has further lists in place of some that are frozen.
+type busy struct {
+	device.Upgradable
+	lists map[string][][]byte
+	reads map[string]int
+}
+
+func (b busy) OldList(name string) ([][]byte, error) {
+	if b.reads[name]++; b.lists[name] != nil {
+		return b.lists[name], nil
 	}
-	f := copyFrozenTill(t)
-	for range 10 {
-		a, _ := f.open(2)
-		if _, err := a.Device.Receipts(); err == nil {
-			return
+	return b.Upgradable.OldList(name)
+}
+
+// busier gives the frozen till some pages of sales from long ago, each with a note. It returns their lines, newest first.
+func (f *frozenTill) busier(pages, pageLines int) (b busy, lines []protocol.Line) {
+	b = busy{folder.Open(f.dir), map[string][][]byte{}, map[string]int{}}
+	value := func(v any) [][]byte { return [][]byte{append([]byte{1}, fixture.Must(json.Marshal(v))...)} }
+	var statement map[string]any
+	require.NoError(f, json.Unmarshal(fixture.Must(b.OldList("statement"))[0][1:], &statement))
+	a, _ := f.open(0)
+	me, notes := a.Device.Identity(), codec.Writer([]byte{1})
+	for page := 100; page < 100+pages; page++ {
+		for range pageLines {
+			n := len(lines)
+			at := protocol.TimeOf(f.Now.AddDate(-1, 0, 0).Add(-time.Duration(n) * time.Minute))
+			e := protocol.Entry{To: me.Account, Amount: 1_00, Time: at.Std().Unix(), Ref: sales.NewRef(me.Device, at, uint32(n)*0x9e3779b9, "tag")}
+			lines = append(lines, e.Line(1000, protocol.SpendID{Device: 1000, Seq: uint64(pages*pageLines - n)}))
+			lines[n].Height, lines[n].Confirmed = 1, at
+			codec.Blob(notes, &e.Ref)
+			codec.Blob(notes, new(fmt.Sprint("Cake ", n)))
 		}
+		statement["older"] = append(statement["older"].([]any), map[string]any{"number": page})
+		b.lists[fmt.Sprint("statement-", page)] = value(lines[len(lines)-pageLines:])
 	}
-	t.Error("the upgrade begins again each time")
+	b.lists["statement"], b.lists["notes"] = value(statement), [][]byte{notes.Buffer()}
+	return b, lines
+}
+
+func (f *frozenTill) rows() map[string]string {
+	rows := map[string]string{}
+	require.NoError(f, folder.Open(f.dir).Store().View(func(r ordered.Reader) error {
+		for key, value := range r.Ascend(nil, nil) {
+			rows[string(key)] = string(value)
+		}
+		return nil
+	}))
+	return rows
+}
+
+func TestLong_AnUpgradeThatIsCutOffAfterEveryTransactionEndsAsAnyOther(t *testing.T) {
+	whole, cut := copyFrozenTill(t), copyFrozenTill(t)
+	lists, _ := whole.busier(6, 3000)
+	fixture.Must(whole.openIn(&tiring{folder.Open(whole.dir), lists, math.MaxInt}).Device.Receipts())
+
+	lists, _ = cut.busier(6, 3000)
+	for range 4 {
+		_, err := cut.openIn(&tiring{folder.Open(cut.dir), lists, 1}).Device.Receipts()
+		require.ErrorIs(t, err, errFull)
+	}
+	const lastWrites = 5 // an empty step, the log, two deletions, and the reading of the receipts
+	fixture.Must(cut.openIn(&tiring{folder.Open(cut.dir), lists, lastWrites}).Device.Receipts())
+	require.True(t, maps.Equal(whole.rows(), cut.rows()))
+	require.Equal(t, 2, lists.reads["statement-101"], "by the try that copied it and the one that failed to, and by no later one")
+}
+
+func TestAnUpgradeBeginsAgainIfWhatItHasCopiedIsDamagedOrItsLogIsPutBack(t *testing.T) {
+	for _, putBack := range []bool{false, true} {
+		f := copyFrozenTill(t)
+		a, _ := f.open(1)
+		_, err := a.Device.Receipts()
+		require.ErrorIs(t, err, errFull)
+		if dir := inFolder(f.dir); putBack {
+			require.NoError(t, os.Rename(filepath.Join(copyFrozenTill(t).dir, "log"), filepath.Join(f.dir, "log")))
+		} else {
+			dir.replace(0, nil)
+			require.NoError(t, os.Truncate(dir.path(1), int64(len(dir.pieces(1)[0])-1)))
+		}
+		f.expectWhole()
+	}
+}
+
+func TestTheNotesOfTheFirstReleaseOutliveTheWindow(t *testing.T) {
+	f := copyFrozenTill(t)
+	lists, lines := f.busier(1, 20)
+	config := device.Config{Roster: fixture.Must(protocol.NewRoster(f.Charter)), Now: func() time.Time { return f.Now }, Window: 1}
+	d := fixture.Must(device.Open(&tiring{folder.Open(f.dir), lists, math.MaxInt}, config))
+	require.NoError(t, d.Edit(func(table *sales.Table) {
+		table.Heard = protocol.TimeOf(f.Now.AddDate(1, 0, 0))
+		table.Tidy()
+		found := table.Beyond(sales.Page{Lines: lines})
+		require.Len(t, found, len(lines))
+		for n, p := range found {
+			require.Equal(t, fmt.Sprint("Cake ", n), p.Note)
+		}
+	}))
+}
+
+func TestALossThatIsHeardOfBeforeTheUpgradePutsTheOldReceiptsInDoubt(t *testing.T) {
+	f := copyFrozenTill(t)
+	a, _ := f.open(0)
+	require.NoError(t, a.Device.Learn(a.Device.Roster().FollowText([]byte(f.Loss))))
+	a, _ = f.open(math.MaxInt)
+	require.Equal(t, len(fixture.Must(a.Device.Receipts())), len(fixture.Must(a.Device.Unsettled())))
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,19 +39,13 @@ func TestLong_EachBrowsersRowsKeepTheContract(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			phone := browsertest.NewPhone(t, engine)
 			phone.Open(bareSite(t, dir))
-			phone.Await("the contract to start", `async () => {
+			require.Equal(t, "failures: <nil>", phone.Await("the contract", `async () => {
 				globalThis.host = await import("/common/database.js");
 				await import("/wasm_exec.js");
 				const go = new Go();
-				const { instance } = await WebAssembly.instantiateStreaming(fetch("/more/contract.wasm"), go.importObject);
-				go.run(instance).finally(() => (globalThis.outcome ??= "failures: it crashed"));
-				return true;
-			}`)
-			said := ""
-			for !strings.HasPrefix(said, "failures") {
-				said = phone.Until("the next transaction", `(last) => globalThis.outcome ?? (String(globalThis.updates) !== last && globalThis.updates)`, said)
-			}
-			require.Equal(t, "failures: <nil>", said)
+				await go.run((await WebAssembly.instantiateStreaming(fetch("/more/contract.wasm"), go.importObject)).instance);
+				return globalThis.outcome ?? "it crashed";
+			}`))
 		})
 	}
 }

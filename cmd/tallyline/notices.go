@@ -92,12 +92,14 @@ func noticesCommand() *cobra.Command {
 		Use:   "notices --device DIR",
 		Short: "Show this device's bad news, and forget it",
 		Long: `Show this device's bad news, and forget it: payments that came back, receipts that
-were refused, credit that it gave back, and why it has stopped.
+were refused, credit that it gave back, and why it has stopped. It first checks
+both copies of the device's table of sales for damage.
 
 Every command on the device repeats them until they have been shown here or at a terminal.`,
 		Args: cobra.NoArgs,
 	}
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
+		_ = d.CheckTable() // A loss becomes a notice, and a disk that is too full for mending must hide none.
 		n := noticesOf(d)
 		if err := cli.Print(cmd, noticeList{n}); err != nil {
 			return nil, err

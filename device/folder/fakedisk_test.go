@@ -62,6 +62,11 @@ func (d *fakeDisk) cutPower(rng *rand.Rand) {
 			d.names[name] = &inode{bytes.Clone(left), bytes.Clone(left)}
 		}
 	}
+	for name, n := range names {
+		if strings.Contains(name, setAside) { // nothing writes to it
+			d.names[name] = &inode{bytes.Clone(n.synced), bytes.Clone(n.synced)}
+		}
+	}
 	for _, name := range d.traces {
 		if names[name] != nil {
 			d.names[name] = &inode{}

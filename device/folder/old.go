@@ -1,8 +1,10 @@
 package folder
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -50,14 +52,30 @@ const oldTableName = "sales.version2"
 
 // A successor is a folder's store, as an ordered.Successor.
 type successor struct {
-	ordered.Erasable
+	ordered.Twinned
 	folder *Storage
 }
 
+// oldTableAt returns the name under which the old table lies, if it is there at all. Both formats call a file TableName.
+func (s successor) oldTableAt() (string, error) {
+	f, err := s.folder.disk.Open(TableName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return oldTableName, nil
+	} else if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	start, err := io.ReadAll(io.LimitReader(f, blockSize))
+	if isBolt(start) || !s.folder.has(oldTableName) && !bytes.HasPrefix(start[min(len(start), frameSize):], pageMagic[:]) {
+		return TableName, err
+	}
+	return oldTableName, err
+}
+
 func (s successor) OldTable() (ordered.Store, bool, error) {
-	name := TableName
-	if s.folder.has(oldTableName) {
-		name = oldTableName
+	name, err := s.oldTableAt()
+	if err != nil {
+		return nil, false, err
 	}
 	file, err := os.ReadFile(filepath.Join(s.folder.dir, name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -68,12 +86,18 @@ func (s successor) OldTable() (ordered.Store, bool, error) {
 }
 
 func (s successor) SetOldTableAside() error {
-	switch f := s.folder; {
+	f := s.folder
+	switch name, err := s.oldTableAt(); {
+	case err != nil:
+		return err
+	case name == TableName:
+		if err := discard(f.disk, oldTableName, true); err != nil { // a backup may have been put back over an upgrade
+			return err
+		}
+		return cmp.Or(f.disk.Rename(TableName, oldTableName), f.disk.Sync())
 	case f.has(oldTableName):
 		return f.disk.Sync()
-	case f.has(TableName):
-		return cmp.Or(f.disk.Rename(TableName, oldTableName), f.disk.Sync())
-	default: // or a new table that is half made would pass for the old
+	default: // or a new table that is half made and damaged would pass for the old
 		return f.put(oldTableName, strings.NewReader(""))
 	}
 }

@@ -20,6 +20,8 @@ const (
 	boltBranch, boltLeaf  = 1, 2
 )
 
+func isBolt(file boltBytes) bool { return file.number(boltHead, 4) == 0xed0cdaed }
+
 // boltBytes can be read anywhere. Beyond their end there is nothing, or 0.
 type boltBytes []byte
 

@@ -1,9 +1,14 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
 	"time"
 )
 
@@ -73,10 +78,52 @@ func (t tableFiles) Clear(copy int, keep bool) error {
 	return discard(f.disk, f.name, keep)
 }
 
+func (t tableFiles) Replace(pages map[uint64][]byte) error {
+	if err := cmp.Or(t.Clear(0, true), t.Clear(1, true)); err != nil {
+		return err
+	}
+	return t.Write([2]map[uint64][]byte{pages, pages})
+}
+
+// Scraps needs neither a file's pointer nor its directory, since each page begins a block.
+func (t tableFiles) Scraps(visit func([]byte)) error {
+	disk := t[0].disk
+	names, err := disk.Names()
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		original, _, aside := strings.Cut(name, setAside)
+		if original != TableName && original != TwinName {
+			continue
+		}
+		b, err := readFile(disk, name)
+		if err != nil && !aside && !errors.Is(err, syscall.EISDIR) { // one may have been set aside because it cannot be read
+			return err
+		}
+		for at := 0; at < len(b); at += blockSize {
+			visit(b[at:])
+		}
+	}
+	return nil
+}
+
+func readFile(d disk, name string) ([]byte, error) {
+	f, err := d.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(f)
+}
+
+// setAside comes between the name that a file had and the time at which it was set aside.
+const setAside = ".damaged-"
+
 // discard deletes a file, if there is one, or keeps it under another name.
 func discard(d disk, name string, keep bool) (err error) {
 	if keep || d.Remove(name) != nil { // a folder may be in its place
-		err = d.Rename(name, fmt.Sprintf("%s.damaged-%d", name, time.Now().UnixNano()))
+		err = d.Rename(name, fmt.Sprint(name, setAside, time.Now().UnixNano()))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

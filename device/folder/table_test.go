@@ -17,10 +17,16 @@ import (
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/ordered/orderedtest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 func tableOn(d disk) ordered.Store { return ordered.Twin(newTableFiles(d)) }
+
+// tableAfter is tableOn for a device whose log has a mark.
+func tableAfter(mark ordered.Mark, dir string) ordered.Twinned {
+	s := ordered.Twin(newTableFiles(osDisk(dir)))
+	s.Expect(mark)
+	return s
+}
 
 // lockedFiles stand for those that are used under the folder's lock.
 type lockedFiles struct {
@@ -166,15 +172,22 @@ func TestAFileThatIsHeldOrCannotBeOpenedStopsNothing(t *testing.T) {
 	require.NoError(t, putRound(tableOn(osDisk(dir)), 3))
 }
 
-func TestAnotherDevicesFileIsSetAside(t *testing.T) {
-	own, other := t.TempDir(), t.TempDir()
-	require.NoError(t, putRound(tableOn(osDisk(own)), 1))
-	for round := range byte(5) {
-		require.NoError(t, putRound(tableOn(osDisk(other)), 2+round))
+func TestTheFileOfAnotherDeviceOrOfAnEarlierTableIsSetAside(t *testing.T) {
+	mark := ordered.Mark{Owner: [8]byte{1}, Table: 1}
+	for _, othersMark := range []ordered.Mark{{Owner: [8]byte{2}, Table: 2}, {Owner: mark.Owner}} {
+		for _, name := range []string{TableName, TwinName} {
+			for _, noted := range []ordered.Mark{mark, {Owner: mark.Owner}} { // the log may be put back too
+				own, other := t.TempDir(), t.TempDir()
+				require.NoError(t, putRound(tableAfter(mark, own), 1))
+				for round := range byte(5) {
+					require.NoError(t, putRound(tableAfter(othersMark, other), 2+round))
+				}
+				require.NoError(t, os.Rename(filepath.Join(other, name), filepath.Join(own, name)))
+				require.EqualValues(t, 1, roundIn(t, tableAfter(noted, own)))
+				require.Len(t, fixture.Must(fs.Glob(os.DirFS(own), name+".damaged-*")), 1)
+			}
+		}
 	}
-	require.NoError(t, os.Rename(filepath.Join(other, TableName), filepath.Join(own, TableName)))
-	require.EqualValues(t, 1, roundIn(t, tableOn(osDisk(own))))
-	require.Len(t, fixture.Must(fs.Glob(os.DirFS(own), TableName+".damaged-*")), 1)
 }
 
 func TestDamageDoesNotGatherInPagesThatNobodyReads(t *testing.T) {
@@ -208,23 +221,52 @@ func BenchmarkMakingACopyAgain(b *testing.B) {
 	}
 }
 
-func TestAnEarlierTablesTwinDoesNotDisplaceTheTable(t *testing.T) {
-	if knownbug.Shown(t, 2246, "the earlier table has won") {
-		return
+func TestAnOldCopyDoesNotReplaceADamagedOne(t *testing.T) {
+	for old, damaged := range map[string]string{TableName: TwinName, TwinName: TableName} {
+		dir := t.TempDir()
+		s := tableAfter(ordered.Mark{}, dir)
+		require.NoError(t, putRound(s, 1))
+		earlier := fixture.Must(os.ReadFile(filepath.Join(dir, old)))
+		require.NoError(t, putRound(s, 2))
+		later := fixture.Must(os.ReadFile(filepath.Join(dir, damaged)))
+		later[0]++
+		require.NoError(t, os.WriteFile(filepath.Join(dir, old), earlier, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, damaged), later, 0o600))
+		s = tableAfter(s.Mark(), dir)
+		require.ErrorIs(t, putRound(s, 3), ordered.ErrCorrupt)
+		remains, _, err := s.Remains()
+		require.NoError(t, err)
+		require.EqualValues(t, 2, roundIn(t, remains))
 	}
-	own, earlier := t.TempDir(), t.TempDir()
-	require.NoError(t, putRound(tableOn(osDisk(earlier)), 1))
-	require.NoError(t, putRound(tableOn(osDisk(own)), 2))
-	require.NoError(t, os.Rename(filepath.Join(earlier, TwinName), filepath.Join(own, TwinName)))
-	if roundIn(t, tableOn(osDisk(own))) != 2 {
-		t.Fatal("the earlier table has won")
+}
+
+func TestAPowerCutAtAnyWriteOfARestartLosesNoneOfTheRemains(t *testing.T) {
+	for changes, finished := 0, false; !finished; changes++ {
+		for seed := range uint64(4) {
+			disk := newFakeDisk()
+			require.NoError(t, putRound(tableOn(disk), 1))
+			disk.names[TableName].data[0]++
+			disk.names[TableName].synced[0]++
+			require.NoError(t, discard(disk, TwinName, false))
+			restart := func() error {
+				s := ordered.Twin(newTableFiles(disk))
+				remains, table, err := s.Remains()
+				if err != nil {
+					return err
+				}
+				s.Expect(ordered.Mark{Table: table + 1, Commits: 1})
+				return s.Restart(remains)
+			}
+			disk.changesLeft = changes
+			finished = restart() == nil
+			disk.cutPower(rand.New(rand.NewPCG(seed, uint64(changes))))
+			require.NoError(t, restart())
+			require.EqualValues(t, 1, roundIn(t, tableOn(disk)), "after %d changes, with seed %d", changes, seed)
+		}
 	}
 }
 
 func TestDamageToACommitThatOnlyOneCopyHasLosesNoEarlierRow(t *testing.T) {
-	if knownbug.Shown(t, 2245, "cannot be read") {
-		return
-	}
 	dir := t.TempDir()
 	table, twin := filepath.Join(dir, TableName), filepath.Join(dir, TwinName)
 	require.NoError(t, putRound(tableOn(osDisk(dir)), 1))

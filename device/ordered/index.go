@@ -2,10 +2,6 @@ package ordered
 
 import (
 	"cmp"
-	"crypto/rand"
-	"encoding/binary"
-	"fmt"
-	"hash/crc32"
 	"math"
 	"slices"
 
@@ -14,11 +10,10 @@ import (
 
 // An index says what a Twin holds after one commit. It is never changed.
 type index struct {
-	table   [8]byte // random, since only the commits of one table can be compared
-	commits uint64
-	head    []byte    // page 0, as Paged knows it
-	pages   []pageSum // by number
-	encoded []byte    // all that, and then its checksum
+	Mark
+	head   []byte    // page 0, as Paged knows it
+	pages  []pageSum // by number
+	stored []byte    // all that, sealed
 }
 
 type pageSum struct {
@@ -26,24 +21,7 @@ type pageSum struct {
 	sum    checksum
 }
 
-type checksum [crc32.Size]byte
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func checksumOf(b []byte) (sum checksum) {
-	binary.BigEndian.PutUint32(sum[:], crc32.Checksum(b, castagnoli))
-	return sum
-}
-
-func newIndex() *index {
-	x := new(index)
-	rand.Read(x.table[:])
-	return x
-}
-
 func (x *index) walk(c *codec.Codec) {
-	c.Fixed(x.table[:])
-	codec.Number(c, &x.commits)
 	codec.Blob(c, &x.head)
 	codec.List(c, &x.pages, math.MaxInt32, func(p *pageSum, c *codec.Codec) {
 		codec.Number(c, &p.number)
@@ -51,37 +29,43 @@ func (x *index) walk(c *codec.Codec) {
 	})
 }
 
-func decodeIndex(b []byte) (*index, error) {
-	x, end := &index{encoded: b}, len(b)-crc32.Size
-	if end < 0 || checksum(b[end:]) != checksumOf(b[:end]) || codec.Decode(b[:end], x.walk) != nil {
-		return nil, fmt.Errorf("%w (their index cannot be read)", ErrCorrupt)
+// indexIn returns nil unless a page is an index.
+func indexIn(p *sealedPage) *index {
+	if p == nil || p.Number != 0 {
+		return nil
 	}
-	return x, nil
+	x := &index{Mark: p.Mark, stored: p.stored}
+	if codec.Decode(p.content(), x.walk) != nil {
+		return nil
+	}
+	return x
 }
 
 func byNumber(a, b pageSum) int { return cmp.Compare(a.number, b.number) }
 
-func (x *index) vouchesFor(number uint64, page []byte) bool {
-	i, found := slices.BinarySearchFunc(x.pages, pageSum{number: number}, byNumber)
-	return found && len(page) > 0 && x.pages[i].sum == checksumOf(page)
+// lists reports whether the index has a page of that number, and whether it is this very one.
+func (x *index) lists(p *sealedPage) (number, same bool) {
+	i, found := slices.BinarySearchFunc(x.pages, pageSum{number: p.Number}, byNumber)
+	return found, found && x.pages[i].sum == p.sum()
 }
 
-// after returns the index of the next commit, which is as in Pages.Write.
-func (x *index) after(changes map[uint64][]byte) *index {
-	next := &index{table: x.table, commits: x.commits + 1, head: changes[0], pages: make([]pageSum, 0, len(x.pages)+len(changes))}
+// after returns the index of the next commit, which is as in Pages.Write, and what each copy must be given for it.
+func (x *index) after(owner [8]byte, changes map[uint64][]byte) (next *index, sealed map[uint64][]byte) {
+	next = &index{Mark: Mark{owner, x.Table, x.Commits + 1}, head: changes[0], pages: make([]pageSum, 0, len(x.pages)+len(changes))}
 	for _, p := range x.pages {
 		if _, changed := changes[p.number]; !changed {
 			next.pages = append(next.pages, p)
 		}
 	}
-	for number, page := range changes {
-		if number != 0 && page != nil {
-			next.pages = append(next.pages, pageSum{number, checksumOf(page)})
+	sealed = make(map[uint64][]byte, len(changes))
+	for number, content := range changes {
+		if sealed[number] = nil; number != 0 && content != nil {
+			p := seal(next.Mark, number, content)
+			next.pages, sealed[number] = append(next.pages, pageSum{number, p.sum()}), p.stored
 		}
 	}
 	slices.SortFunc(next.pages, byNumber)
-	b := codec.Append(nil, next.walk)
-	sum := checksumOf(b)
-	next.encoded = append(b, sum[:]...)
-	return next
+	next.stored = seal(next.Mark, 0, codec.Append(nil, next.walk)).stored
+	sealed[0] = next.stored
+	return next, sealed
 }

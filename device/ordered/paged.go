@@ -23,8 +23,8 @@ type Pages interface {
 }
 
 const (
-	storedPageSize = 16 << 10
-	cachedBytes    = 24 << 20 // a handle forgets its pages once it has read or added this much
+	storedPageSize = 16<<10 - 64 // so that a full page still fits four blocks of a disk once it is sealed
+	cachedBytes    = 24 << 20    // a handle forgets its pages once it has read or added this much
 )
 
 // A head is page 0.

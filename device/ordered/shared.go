@@ -10,7 +10,7 @@ type ListedPages interface {
 
 // A Successor is a store that takes the place of the second release's table, which had one copy, in another form.
 type Successor interface {
-	Erasable
+	Twinned
 	// OldTable copies into memory all that can be read of that table, and says whether that is all of it.
 	OldTable() (rows Store, whole bool, err error)
 	// SetOldTableAside sees to it that using the store leaves that table as it is.
@@ -22,7 +22,7 @@ type Successor interface {
 // TwinIn returns a Twin that keeps both copies in one set of pages, as a browser does, so that one write commits both.
 func TwinIn(pages ListedPages) Successor {
 	return struct {
-		Store
+		Twinned
 		shared
 	}{Twin(shared{pages}), shared{pages}}
 }
@@ -50,19 +50,45 @@ func (s shared) Read(copy int, number uint64) ([]byte, error) {
 }
 
 // Write implements Copies.
-func (s shared) Write(changes [2]map[uint64][]byte) error {
-	all := map[uint64][]byte{}
+func (s shared) Write(changes [2]map[uint64][]byte) error { return s.writeOver(nil, changes) }
+
+// Replace implements Copies.
+func (s shared) Replace(pages map[uint64][]byte) error {
+	old, err := s.between(firstOf(0), firstOf(2))
+	if err != nil {
+		return err
+	}
+	return s.writeOver(old, [2]map[uint64][]byte{pages, pages})
+}
+
+// Scraps implements Copies.
+func (s shared) Scraps(visit func([]byte)) error {
+	numbers, err := s.between(firstOf(0), firstOf(2))
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		b, err := s.Pages.Read(number)
+		if err != nil {
+			return err
+		}
+		visit(b)
+	}
+	return nil
+}
+
+// writeOver deletes some pages and makes some changes, in one write.
+func (s shared) writeOver(old []uint64, changes [2]map[uint64][]byte) error {
+	all := map[uint64][]byte{0: {format + 1}} // Every write must have a page 0. The second release refuses this one as too new.
+	for _, number := range old {
+		all[number] = nil
+	}
 	for copy, pages := range changes {
 		for number, page := range pages {
 			all[firstOf(copy)+number] = page
 		}
 	}
-	return s.write(all)
-}
-
-func (s shared) write(pages map[uint64][]byte) error {
-	pages[0] = []byte{format + 1} // Every write must have a page 0. The second release refuses this one as too new.
-	return s.Pages.Write(pages)
+	return s.Pages.Write(all)
 }
 
 // Clear implements Copies. It keeps nothing, since nobody could look at it.
@@ -78,28 +104,7 @@ func (s shared) drop(from, to uint64) error {
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
-	return s.delete(numbers)
-}
-
-// Erase empties both copies in one write.
-func (s shared) Erase(bool) error {
-	if err := s.Lock(); err != nil {
-		return err
-	}
-	defer s.Unlock()
-	numbers, err := s.between(firstOf(0), firstOf(2))
-	if err != nil {
-		return err
-	}
-	return s.delete(numbers)
-}
-
-func (s shared) delete(numbers []uint64) error {
-	gone := map[uint64][]byte{}
-	for _, number := range numbers {
-		gone[number] = nil
-	}
-	return s.write(gone)
+	return s.writeOver(numbers, [2]map[uint64][]byte{})
 }
 
 func (s shared) OldTable() (rows Store, whole bool, err error) {

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
+	"sync/atomic"
 )
 
 // Copies are two sets of numbered pages, 0 and 1, which several handles may share. Nothing that they return is trusted.
@@ -17,38 +17,84 @@ type Copies interface {
 	// Write replaces pages, and deletes those that are nil. It changes each copy wholly or not at all, and both durably
 	// if it succeeds. If it fails once either may have changed, the code is MaybeSaved.
 	Write(changes [2]map[uint64][]byte) error
-	// Clear empties one copy, however damaged. With keep, it leaves what was there for a person to look at, if it can.
+	// Clear empties one copy, however damaged. With keep, it sets aside what was there, if it can.
 	Clear(copy int, keep bool) error
+	// Replace is Write for pages that are to be all that each copy has. Until it has taken effect, Scraps finds what it did before.
+	Replace(pages map[uint64][]byte) error
+	// Scraps passes on all that may begin with a page, in either copy or set aside, however damaged. visit must not keep it.
+	Scraps(visit func([]byte)) error
 	Unlock()
 }
 
-// An Erasable store can start afresh, even if it is damaged.
-type Erasable interface {
-	Store
-	// Erase deletes every row. Unless it is to keep them for a person to look at, it gives back the room that they took.
-	Erase(keep bool) error
-}
-
-// Twin returns a store that keeps every page twice, and acknowledges a change only once both copies have it.
+// A Twinned store keeps every page twice, and acknowledges a change only once both copies have it.
 //
 // Page 0 of each copy is an index, with the checksums of all other pages. So a page that is damaged, missing or out of date is
-// never believed. It is written again from the other copy. The store fails with ErrCorrupt only if neither has it.
-func Twin(copies Copies) Erasable {
+// never believed. One rule says what the store holds: the owner's newest commit whose pages are all there, in one copy or the other.
+// If that is older than the owner expects, or there is none, transactions fail with ErrCorrupt and leave both copies as they are.
+type Twinned interface {
+	Store
+	// Expect says whose store it is, and the last commit that its owner has noted elsewhere.
+	Expect(Mark)
+	// Mark returns that of the commit which the last transaction made or read.
+	Mark() Mark
+	// Check reads every page of both copies, and mends what it can.
+	Check() error
+	// Remains copies into memory the rows that can still be read, of which some may be out of date. It says which table they are from.
+	Remains() (rows Store, table uint32, err error)
+	// Restart begins the table that is expected, with some rows, in one commit. It sets aside what was there, if it can.
+	Restart(rows Store) error
+	// Erase deletes both copies, and gives back the room that they took.
+	Erase() error
+}
+
+// Twin returns the store that two copies hold.
+func Twin(copies Copies) Twinned {
 	pages := &twinPages{copies: copies}
-	return twin{Paged(pages), copies}
+	pages.expected.Store(new(Mark))
+	pages.reached.Store(new(Mark))
+	return twin{Paged(pages), pages}
 }
 
 type twin struct {
 	Store
-	copies Copies
+	pages *twinPages
 }
 
-func (s twin) Erase(keep bool) error {
-	if err := s.copies.Lock(); err != nil {
+func (s twin) Expect(m Mark) { s.pages.expected.Store(&m) }
+func (s twin) Mark() Mark    { return *s.pages.reached.Load() }
+
+func (s twin) Check() error {
+	t := s.pages
+	if _, err := t.Lock(); err != nil {
 		return err
 	}
-	defer s.copies.Unlock()
-	return cmp.Or(s.copies.Clear(0, keep), s.copies.Clear(1, keep))
+	defer t.Unlock()
+	if t.alone { // Lock has just checked all that there is
+		return nil
+	}
+	return cmp.Or(t.mend(0), t.mend(1))
+}
+
+func (s twin) Restart(rows Store) error { return Paged(noPages{s.pages}).Update(CopyOf(rows)) }
+
+// noPages are those of a Twin that is taken to be empty.
+type noPages struct{ *twinPages }
+
+func (n noPages) Lock() ([]byte, error) {
+	err := n.copies.Lock()
+	if err == nil {
+		n.beginEmpty()
+	}
+	return nil, err
+}
+
+func (s twin) Erase() error {
+	copies := s.pages.copies
+	if err := copies.Lock(); err != nil {
+		return err
+	}
+	defer copies.Unlock()
+	return cmp.Or(copies.Clear(0, false), copies.Clear(1, false))
 }
 
 const (
@@ -60,7 +106,9 @@ const (
 
 // twinPages implements Pages.
 type twinPages struct {
-	copies Copies
+	copies            Copies
+	expected, reached atomic.Pointer[Mark]
+
 	index  *index
 	newest int // a copy that has that index
 	// alone says that the other does not, and could not be made again. foreign says that it may hold rows of its own.
@@ -80,7 +128,14 @@ func (t *twinPages) Lock() ([]byte, error) {
 	return t.index.head, nil
 }
 
-func (t *twinPages) Unlock() { t.copies.Unlock() }
+func (t *twinPages) Unlock() {
+	t.reached.Store(new(t.index.Mark))
+	t.copies.Unlock()
+}
+
+func (t *twinPages) beginEmpty() {
+	t.index, t.alone = &index{Mark: Mark{Table: t.expected.Load().Table}}, false
+}
 
 func (t *twinPages) begin() error {
 	var found [2]*index
@@ -88,17 +143,36 @@ func (t *twinPages) begin() error {
 	for c := range found {
 		found[c], failed[c] = t.readIndex(c)
 	}
-	if found[0] == nil && found[1] == nil {
-		t.index, t.alone = newIndex(), false
+	expected := *t.expected.Load()
+	if found == [2]*index{} && expected.Commits == 0 {
+		t.beginEmpty()
 		return eitherFailure(failed)
 	}
-	related := found[0] == nil || found[1] == nil || found[0].table == found[1].table
-	if t.newest = 1; found[1] == nil || found[0] != nil && related && found[0].commits > found[1].commits {
-		t.newest = 0
+	newer := 1
+	if found[1] == nil || found[0] != nil && found[0].Compare(found[1].Mark) > 0 {
+		newer = 0
 	}
-	other, wasAlone := 1-t.newest, t.alone
-	t.index, t.foreign = found[t.newest], !related || isPassing(failed[other])
-	t.alone = found[other] == nil || !bytes.Equal(found[other].encoded, t.index.encoded)
+	for _, c := range []int{newer, 1 - newer} {
+		if found[c] == nil || found[c].Compare(expected) < 0 {
+			break
+		} else if err := t.adopt(c, found, failed[1-c]); !errors.Is(err, ErrCorrupt) || !t.alone {
+			return err
+		}
+	}
+	return cmp.Or(eitherFailure(failed), errBehind)
+}
+
+var (
+	errBehind   = fmt.Errorf("%w (neither copy has all that was saved)", ErrCorrupt)
+	errNoIndex  = fmt.Errorf("%w (their index cannot be read)", ErrCorrupt)
+	errAnothers = fmt.Errorf("%w (they do not belong with its log)", ErrCorrupt)
+)
+
+// adopt goes on from one copy's index. If the other has another, it fails with ErrCorrupt unless every page is there.
+func (t *twinPages) adopt(copy int, found [2]*index, othersFailure error) error {
+	own, other, wasAlone := found[copy], found[1-copy], t.alone
+	t.index, t.newest, t.alone = own, copy, other == nil || !bytes.Equal(other.stored, own.stored)
+	t.foreign = isPassing(othersFailure) || othersFailure == errAnothers || other != nil && (other.Table != own.Table || other.Commits >= own.Commits)
 	if t.checked == t.index && t.alone == wasAlone {
 		return nil
 	}
@@ -115,10 +189,17 @@ func (t *twinPages) readIndex(copy int) (*index, error) {
 	b, err := t.copies.Read(copy, 0)
 	if err != nil || b == nil {
 		return nil, err
-	} else if t.index != nil && len(b) > 0 && bytes.Equal(b, t.index.encoded) {
-		return t.index, nil
 	}
-	return decodeIndex(b)
+	x := t.index
+	if x == nil || len(b) == 0 || !bytes.Equal(b, x.stored) {
+		x = indexIn(unseal(b))
+	}
+	if x == nil {
+		return nil, errNoIndex
+	} else if !t.expected.Load().owns(b) {
+		return nil, errAnothers
+	}
+	return x, nil
 }
 
 func isPassing(err error) bool { return err != nil && !errors.Is(err, ErrCorrupt) }
@@ -133,7 +214,7 @@ func eitherFailure(failed [2]error) error {
 
 func (t *twinPages) scrub() error {
 	for i := range min(scrubbed, len(t.index.pages)) {
-		next := (t.index.commits*scrubbed + uint64(i)) % uint64(len(t.index.pages))
+		next := (t.index.Commits*scrubbed + uint64(i)) % uint64(len(t.index.pages))
 		if _, err := t.Read(t.index.pages[next].number); err != nil {
 			return err
 		}
@@ -142,7 +223,8 @@ func (t *twinPages) scrub() error {
 }
 
 // Read checks both copies. Damage to one page is a reason to check all the others.
-func (t *twinPages) Read(number uint64) (page []byte, _ error) {
+func (t *twinPages) Read(number uint64) ([]byte, error) {
+	var page *sealedPage
 	var failed [2]error
 	for c := range failed {
 		if b, err := t.readFrom(c, number); err == nil {
@@ -161,15 +243,19 @@ func (t *twinPages) Read(number uint64) (page []byte, _ error) {
 			return nil, err
 		}
 	}
-	return page, nil
+	return page.content(), nil
 }
 
-func (t *twinPages) readFrom(copy int, number uint64) ([]byte, error) {
-	page, err := t.copies.Read(copy, number)
-	if err == nil && !t.index.vouchesFor(number, page) {
-		return nil, fmt.Errorf("%w (page %d cannot be read)", ErrCorrupt, number)
+func (t *twinPages) readFrom(copy int, number uint64) (*sealedPage, error) {
+	b, err := t.copies.Read(copy, number)
+	if err != nil {
+		return nil, err
+	} else if page := unseal(b); page != nil && page.Number == number {
+		if _, same := t.index.lists(page); same {
+			return page, nil
+		}
 	}
-	return page, err
+	return nil, fmt.Errorf("%w (page %d cannot be read)", ErrCorrupt, number)
 }
 
 // mend gives a copy each page that it lacks.
@@ -181,7 +267,7 @@ func (t *twinPages) mend(copy int) error {
 			if err != nil {
 				return eitherFailure([2]error{lack, err})
 			}
-			pages[p.number] = page
+			pages[p.number] = page.stored
 		}
 		if len(pages) == mendStep || len(pages) > 0 && i == len(t.index.pages)-1 {
 			if err := t.writeTo(copy, pages); err != nil {
@@ -212,25 +298,25 @@ func (t *twinPages) copyAgain() error {
 		_ = t.copies.Clear(other, false) // the device needs the room, to go on paying
 		return err
 	}
-	err := t.writeTo(other, map[uint64][]byte{0: t.index.encoded})
+	err := t.writeTo(other, map[uint64][]byte{0: t.index.stored})
 	t.alone = err != nil
 	return err
 }
 
 func (t *twinPages) Write(pages map[uint64][]byte) (err error) {
-	if t.index.commits == 0 { // they may have pages whose indexes are gone
-		err = cmp.Or(t.copies.Clear(0, true), t.copies.Clear(1, true))
-	} else if t.alone {
-		err = t.copyAgain()
+	if t.alone {
+		if err := t.copyAgain(); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	next, sealed := t.index.after(cmp.Or(t.expected.Load().Owner, t.index.Owner), pages)
+	if t.index.Commits == 0 {
+		err = t.copies.Replace(sealed)
+	} else {
+		err = t.copies.Write([2]map[uint64][]byte{sealed, sealed})
 	}
-	next, pages := t.index.after(pages), maps.Clone(pages)
-	pages[0] = next.encoded
-	if err := t.copies.Write([2]map[uint64][]byte{pages, pages}); err != nil {
-		return err
+	if err == nil {
+		t.index = next
 	}
-	t.index = next
-	return nil
+	return err
 }

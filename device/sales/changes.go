@@ -16,7 +16,8 @@ type changes struct {
 	payments []*change
 	byID     map[string]*change
 	undone   []protocol.ActionKind
-	loss     protocol.Code // as in Loss
+	loss     protocol.Code   // as in Loss
+	shown    map[string]bool // after a loss of rows, the fact of the bill in each event that is left
 	last     Place
 }
 
@@ -117,7 +118,7 @@ func (t *Table) doubtTold() {
 
 // retell follows a loss of rows, which may have taken any event. It tells of each payment that is left, and the statement brings the others.
 func (t *Table) retell() {
-	t.EventsSince = max(t.EventsSince, t.Heard.Add(-eventLife))
+	t.EventsSince = max(t.EventsSince, t.Heard.Add(-eventLife), t.OldIDs+1)
 	t.keepSurvivors()
 	for s := range t.all() {
 		if v := t.judge(s); v.Open || s.settledAt() >= t.EventsSince {
@@ -176,15 +177,27 @@ func (t *Table) tellBill(c *billChange, payments []*change) {
 	for _, p := range payments {
 		t.emit(e, p.fact())
 	}
-	// A payment that is told again may have left its bill in another state the first time.
-	unsure := (len(told.Payments) > 1 || told.Refunded > 0) && t.bill(t.Account, told.Ref).after < t.lostVersion &&
-		slices.ContainsFunc(payments, func(p *change) bool { return p.is.line.At <= t.lostAt })
-	if len(payments) > 0 && unsure || len(payments) == 0 && c.is.fact() != c.was.fact() {
+	if t.mayMissState(c.is, payments) || len(payments) == 0 && c.is.fact() != c.was.fact() {
 		t.emit(e, c.is.fact())
 	}
 	if told.beyondAsked(told.Confirmed) > 0 && slices.ContainsFunc(payments, func(p *change) bool { return p.is.State == IsConfirmed }) {
 		t.emit(Event{Type: "bill.overpaid", Bill: &told}, fmt.Sprint(told.Ref, " overpaid ", told.Confirmed))
 	}
+}
+
+// mayMissState reports whether a shop could pass over the only events that show a bill as it is, since it has had their IDs.
+// That takes a payment which was told of before a loss of rows, and a refund or another payment that came after it.
+func (t *Table) mayMissState(b *Issued, told []*change) bool {
+	if t.lostVersion == 0 || t.bill(t.Account, b.Ref).after == t.lostVersion || t.news.shown[b.fact()] {
+		return false
+	}
+	last := protocol.Time(-1)
+	for _, p := range told {
+		if p.is.line.At <= t.lostAt {
+			last = max(last, p.is.line.At)
+		}
+	}
+	return last >= 0 && (b.Refunded > 0 || len(told) < len(b.Payments) && slices.ContainsFunc(b.Payments, func(p Transfer) bool { return cmp.Or(p.line.At, notYet) > last }))
 }
 
 func (b *Issued) fact() string {

@@ -11,6 +11,7 @@ import (
 
 // The first byte of a key says what it holds. The key of an index ends with that of its row.
 const (
+	theCopy       = '@' // only while an upgrade fills the table
 	theHead       = 'A'
 	theAccount    = 'B'
 	theOverdue    = 'C' // what the last events said of standing orders

@@ -74,7 +74,7 @@ func (t *Table) describe(s *Sale, v Verdict) *Payment {
 		p.Note, _ = SplitTill(s.Spelt().Ref)
 	}
 	if s.billed() && (!p.Incoming || till == t.Device) {
-		p.Note = cmp.Or(t.bill(s.To, FirstRef(s.Ref)).note, p.Note)
+		p.Note = cmp.Or(t.noteOf(s.To, s.Ref), p.Note)
 	}
 	if !s.Has(Shown) || v.Listed {
 		return p

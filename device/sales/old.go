@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,10 +20,10 @@ import (
 type Old struct {
 	List      func(name string) ([][]byte, error) // reads one of the lists beside its record
 	Progress  func(done float64)                  // is told from time to time how far a copy has got, from 0 to 1
-	Epoch     uint32                              // the newest in its record
+	Roster    *protocol.Roster
+	Epoch     uint32 // one in which all that it had heard still held
 	Untold    []OldVerdict
 	Unnoticed []protocol.SpendID // refusals
-	Damaged   bool               // something that cannot be fetched again could not be read
 
 	receipts  map[Ticket]*oldReceipt
 	rivals    []*oldReceipt
@@ -71,6 +72,19 @@ type oldRunKey struct {
 }
 
 func (k oldRunKey) stored() []byte { return append(keyOf(theMemos, uint64(k.Device)), k.Bill[:]...) }
+
+// oldNoteKey is where a note stays once its request has left the window. The first release kept every note for good.
+func oldNoteKey(to protocol.AccountID, ref string) []byte {
+	return slices.Concat([]byte{theMemos}, []byte("note "), billKey(to, FirstRef(ref)))
+}
+
+// noteOf returns what a single request is for.
+func (t *Table) noteOf(to protocol.AccountID, ref string) string {
+	if note := t.bill(to, FirstRef(ref)).note; note != "" {
+		return note
+	}
+	return string(t.store.Get(oldNoteKey(to, ref)))
+}
 
 // countedOfOld reports whether a payment is in such a run. The runs are kept, since the history may have lacked their lines.
 func (t *Table) countedOfOld(s *Sale) bool {
@@ -140,62 +154,39 @@ func (o *Old) ReadForgotten(c *codec.Codec) {
 	o.forgotten = append(o.forgotten, id)
 }
 
-// A copying is one attempt to fill a table. It gathers steps, and runs some thousands in each transaction.
-type copying struct {
-	*Old
-	transact func(func(*Table)) error
-	steps    []func(*Table)
-	dates    map[string]string // the wallet's, in milliseconds
-	below    Gap               // where the next line goes
-	done     float64
-}
-
 // oldNumbers are set aside for the lines of the old statement, which are copied newest first.
 const oldNumbers = 1 << 46
 
-// CopyTo fills an empty table, in several transactions.
-func (o *Old) CopyTo(transact func(func(*Table)) error) (err error) {
+// CopyTo fills a table, in several transactions on its store. It goes on from where an earlier try was cut off.
+func (o *Old) CopyTo(store ordered.Store, transact func(func(*Table)) error) (err error) {
 	defer ordered.Recover(&err)
-	c := &copying{Old: o, transact: transact, dates: map[string]string{}, below: Gap{next: oldNumbers}}
+	c := &copying{Old: o, transact: transact, dates: map[string]string{}}
+	c.resume(store)
 	c.do(func(t *Table) { t.last, t.Reach = oldNumbers, Reach{Version: 1, Billed: t.Heard.Std().Unix()} })
 	c.texts("dates", false, func(key, text string) { c.dates[key] = text })
 	c.copyReceipts()
+	c.nextPart()
 	c.texts("notes", false, func(key, note string) {
 		c.do(func(t *Table) {
 			payee, ref, others := strings.Cut(key, "\n")
-			if to, _ := protocol.ParseAccount(payee); others {
-				t.Ask(to, ref, 0, note)
-			} else {
-				t.Ask(t.Account, key, 0, note)
+			to, _ := protocol.ParseAccount(payee)
+			if !others {
+				to, ref = t.Account, key
 			}
+			t.Ask(to, ref, 0, note)
+			t.store.Put(oldNoteKey(to, ref), []byte(note))
 		})
 	})
+	c.nextPart()
 	c.copyNames()
+	c.nextPart()
 	c.copyStatement()
 	c.flush()
 	return nil
 }
 
-func (c *copying) do(step func(*Table)) {
-	if c.steps = append(c.steps, step); len(c.steps) == 10_000 {
-		c.flush()
-	}
-}
-
 // receiptsShare is about how much of a busy till's copy goes on its receipts.
 const receiptsShare = 0.2
-
-func (c *copying) flush() {
-	c.Progress(c.done)
-	err := c.transact(func(t *Table) {
-		for _, step := range c.steps {
-			step(t)
-		}
-	})
-	if c.steps = nil; err != nil {
-		ordered.Abort(err)
-	}
-}
 
 // list returns nothing for a list that is damaged.
 func (c *copying) list(name string) (records [][]byte, damaged bool) {
@@ -234,7 +225,7 @@ func (c *copying) texts(name string, written bool, visit func(key, text string))
 			damaged = damaged || r.Err() != nil
 		}
 		if damaged || len(records) == 0 && (written || path != "") {
-			c.Damaged = true
+			c.damaged = true
 		} else if kind == split {
 			for _, digit := range "0123456789abcdef" {
 				read(path + string(digit))
@@ -248,6 +239,13 @@ func (c *copying) texts(name string, written bool, visit func(key, text string))
 	read("")
 }
 
+func inOrder(receipts map[Ticket]*oldReceipt) []*oldReceipt {
+	return slices.SortedFunc(maps.Values(receipts), func(x, y *oldReceipt) int {
+		a, b := &x.header, &y.header
+		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Device, b.Device), cmp.Compare(a.Seq, b.Seq), bytes.Compare(a.Signer[:], b.Signer[:]))
+	})
+}
+
 func (c *copying) copyReceipts() {
 	c.texts("shelf-bills", c.shelved, func(_, text string) {
 		parts, epochs := map[Ticket]*oldReceipt{}, map[Ticket]uint32{}
@@ -259,18 +257,17 @@ func (c *copying) copyReceipts() {
 				parts[k.header.Ticket], epochs[k.header.Ticket] = k, epoch
 			}
 		}
-		for ticket, k := range parts {
-			c.do(func(t *Table) { c.keep(t, k, c.sale(t, k, epochs[ticket], Lapsed), handIn{}) })
+		for _, k := range inOrder(parts) {
+			c.do(func(t *Table) { c.keep(t, k, c.sale(t, k, epochs[k.header.Ticket], Lapsed), handIn{}) })
 		}
 	})
-	all := slices.SortedFunc(maps.Values(c.receipts), func(a, b *oldReceipt) int {
-		return cmp.Or(cmp.Compare(a.header.At, b.header.At), cmp.Compare(a.header.Device, b.header.Device), cmp.Compare(a.header.Seq, b.header.Seq))
-	})
+	c.nextPart()
+	all := inOrder(c.receipts)
 	pages := map[int64]map[Ticket][]byte{}
 	for i, k := range all {
 		c.done = receiptsShare * float64(i) / float64(len(all))
 		h := k.handIn
-		if k.page != 0 {
+		if k.page != 0 && !c.repeats() {
 			if len(pages) > 16 { // receipts that came together mostly share a page
 				clear(pages)
 			}
@@ -284,8 +281,8 @@ func (c *copying) copyReceipts() {
 	for _, k := range c.rivals {
 		c.do(func(t *Table) { t.keepRival(c.sale(t, k, c.Epoch, 0), k.handIn) })
 	}
-	for key, run := range c.counted {
-		c.do(func(t *Table) { t.write(key.stored(), func(c *codec.Codec) { c.Struct(&run) }) })
+	for _, run := range slices.SortedFunc(maps.Values(c.counted), func(a, b oldRun) int { return bytes.Compare(a.Key.stored(), b.Key.stored()) }) {
+		c.do(func(t *Table) { t.write(run.Key.stored(), func(c *codec.Codec) { c.Struct(&run) }) })
 	}
 	for _, id := range c.forgotten {
 		c.do(func(t *Table) {
@@ -390,29 +387,35 @@ func (c *copying) copyStatement() {
 		Behind        protocol.Time
 	}
 	heardOK, ok := c.value("account", &heard), c.value("statement", &old)
+	onPath := c.Roster.OnPath(protocol.Stamp{Epoch: old.Epoch})
 	c.do(func(t *Table) {
 		if heardOK && (heard.Of == 0 || heard.Of == t.Device) {
 			t.Hear(nil, func(h *Heard) { *h = heard.Heard })
 		}
-		if t.Behind = old.Behind; !t.Roster.OnPath(protocol.Stamp{Epoch: old.Epoch}) {
-			t.Behind, ok = 1, false
+		if t.Behind = old.Behind; !onPath {
+			t.Behind = 1
 		} else if ok && (old.Of == 0 || old.Of == t.Device) {
 			t.tip, t.Recorded = old.Tip, old.Recorded
 		}
 	})
-	if c.flush(); !ok || len(old.Lines) == 0 {
+	if !onPath {
+		return
+	} else if !ok || len(old.Lines) == 0 {
+		c.leaveRest()
 		return
 	}
 	c.copyLines(old.Lines)
 	for i, page := range old.Older {
 		c.done = receiptsShare + (1-receiptsShare)*float64(i)/float64(len(old.Older))
 		var lines []protocol.Line
-		if page.Gap != nil {
+		if c.nextPart(); c.at.part < c.saved.part {
+			continue
+		} else if page.Gap != nil {
 			c.do(func(t *Table) { c.leaveGap(t, page.Gap.Since) })
 		} else if c.value(fmt.Sprint("statement-", page.Number), &lines) {
 			c.copyLines(lines)
 		} else {
-			c.do(func(t *Table) { c.leaveGap(t, 0); t.Recorded = 0 })
+			c.leaveRest()
 			return
 		}
 	}
@@ -434,6 +437,17 @@ func (c *copying) copyLines(lines []protocol.Line) {
 			t.merge(s)
 		})
 	}
+}
+
+// leaveRest has a sync fetch all that lies below the lines which are copied. It is never passed over, since a list may have been damaged between two tries.
+func (c *copying) leaveRest() {
+	c.at.part = math.MaxInt32
+	c.steps = append(c.steps, func(t *Table) {
+		if t.Top != 0 {
+			c.leaveGap(t, 0)
+			t.Recorded = 0
+		}
+	})
 }
 
 // leaveGap is openGap for lines that are in the table already.

@@ -72,7 +72,7 @@ func (t *Table) UntoldBills(justHeard []PaidBill) (list []PaidBill) {
 	prefix := untoldKey("")
 	for key, listed := range t.store.Ascend(ordered.Prefix(prefix)) {
 		if b, ok := t.paidBill(string(key[len(prefix):])); ok {
-			b.Repeated = len(listed) > 0
+			b.Repeated = len(listed) > 0 || t.paidBeforeRowsWereLost(b.Ref)
 			list = append(list, b)
 		}
 	}

@@ -61,6 +61,7 @@ type Reach struct {
 
 	EventsSince protocol.Time // each payment from then on has events; 0 if the table keeps none
 	Posts       bool          // they go in the outbox too
+	OldIDs      protocol.Time // the second release told of payments up to then, under IDs that cannot be worked out again
 }
 
 // Walk is for the device's note of it.
@@ -69,6 +70,7 @@ func (r *Reach) Walk(c *codec.Codec) {
 	codec.Signed(c, &r.Billed)
 	codec.Signed(c, &r.EventsSince)
 	c.Flag(&r.Posts)
+	codec.Signed(c, &r.OldIDs)
 }
 
 // A head is the one row that every transaction reads.
@@ -165,14 +167,17 @@ func (t *Table) Lose(seen Reach) {
 	if seen.EventsSince == 0 { // the second release noted these only in the table
 		seen.EventsSince, seen.Posts = t.EventsSince, t.Posts
 	}
-	t.Reach, t.news.loss = Reach{seen.Version + 1, max(t.Billed, seen.Billed), seen.EventsSince, seen.Posts}, Unreadable
+	t.Reach, t.news.loss = Reach{seen.Version + 1, max(t.Billed, seen.Billed), seen.EventsSince, seen.Posts, max(t.OldIDs, seen.OldIDs)}, Unreadable
 	t.lostAt, t.lostVersion, t.lostBilled = notYet, t.Version, t.Billed
 	t.doubtOpen()
 	t.store.Put([]byte{theUnseenLoss}, nil)
 }
 
-// doubtOpen is for rows that may be out of date. A sync may have reported their receipts as paid already.
+// doubtOpen is for rows that may be out of date. The seller may have been told of their receipts and bills already.
 func (t *Table) doubtOpen() {
+	for _, s := range slices.Collect(t.under(keyOf(toLapse, uint64(notYet))...)) {
+		t.change(s, func() { s.Marks &^= Untold })
+	}
 	for _, s := range slices.Collect(t.under(byPayer)) {
 		t.change(s, func() { s.Receipt.Found.Add(TillCopied, !s.Has(Unseen)) })
 	}
@@ -182,9 +187,7 @@ func (t *Table) doubtOpen() {
 func (t *Table) JustLost() bool { return t.lostAt == notYet }
 
 // UnseenLoss reports whether the table has lost rows since a person was last told so.
-func (t *Table) UnseenLoss() bool {
-	return t.lostVersion != 0 && t.store.Get([]byte{theUnseenLoss}) != nil
-}
+func (t *Table) UnseenLoss() bool { return t.store.Get([]byte{theUnseenLoss}) != nil }
 
 // SeeLoss notes that one has been.
 func (t *Table) SeeLoss() { t.store.Delete([]byte{theUnseenLoss}) }

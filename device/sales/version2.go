@@ -129,7 +129,8 @@ func (t *Table) leaveVersion2() {
 	for key := range t.store.Ascend(ordered.Prefix([]byte{oldStanding})) {
 		t.store.Delete(key)
 	}
-	t.rewriteEvents(t.store)
+	t.copyEvents(t.store, (*Event).readVersion2)
+	t.noteOldIDs()
 	then := t.Roster.Until(t.Epoch)
 	for key, value := range t.store.Ascend(ordered.Prefix([]byte{theIssued})) {
 		var b Issued
@@ -155,12 +156,17 @@ func (t *Table) leaveVersion2() {
 	}
 }
 
-func (t *Table) rewriteEvents(old ordered.Reader) {
-	for _, kind := range []byte{theEvents, theOutbox} {
-		for key, value := range old.Ascend(ordered.Prefix([]byte{kind})) {
-			var e Event
-			decode(value, e.readVersion2)
-			t.write(key, e.walk)
+// noteOldIDs finds the last payment that the second release has told of. It looks at both rows and events, since either may be damaged.
+func (t *Table) noteOldIDs() {
+	if t.EventsSince == 0 {
+		return
+	}
+	for s := range t.all() {
+		t.OldIDs = max(t.OldIDs, s.settledAt())
+	}
+	for _, e := range t.eventsIn(theEvents, Place{}, math.MaxInt) {
+		for _, p := range append(cmp.Or(e.Bill, new(Issued)).Payments, *cmp.Or(e.Payment, new(Transfer))) {
+			t.OldIDs = max(t.OldIDs, p.line.At)
 		}
 	}
 }

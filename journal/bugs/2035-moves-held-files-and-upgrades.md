@@ -1,11 +1,11 @@
-Status: open
+Status: fixed
 
 Found by: models that reviewed the design and the table of sales.
 
-# 2035: a move could lose the device, a held file stopped it, and an upgrade begins again
+# 2035: a move could lose the device, a held file stopped it, and an upgrade began again
 
-**Still open.** An upgrade that is cut off begins again. Nothing is lost, but a busy wallet of release 1.0.0 must stay open for minutes. Resuming was not tried, since the steps of the copy share state that is not stored.
-`TestAnUpgradeThatIsCutOffAgainAndAgainStillFinishes`, in `member`, shows it.
+**An upgrade, fixed.** One that was cut off began again, so a busy wallet of release 1.0.0 had to stay open for minutes. Each transaction of the copy now stores how far it has got, and the next try passes over those steps. A table of 2.0.0 is read again, but only the rows that differ are written.
+The tests are `TestLong_AnUpgradeThatIsCutOffAfterEveryTransactionEndsAsAnyOther` and `TestAnUpgradeBeginsAgainIfWhatItHasCopiedIsDamagedOrItsLogIsPutBack`, in `member`.
 
 **A move, fixed.** `device move` made several folders, synced only one, and then deleted the old log. Each new folder is now synced, and so is each that is made for a key.
 The tests are `TestAMoveSyncsEachFolderThatItMakes`, in `cmd/tallyline`, and `TestAKeyOutlastsAPowerCutUnderNoNameButItsOwn`, in `internal/platform/keyfile`.

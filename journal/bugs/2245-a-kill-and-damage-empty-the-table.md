@@ -1,13 +1,15 @@
-Status: open
+Status: fixed
 
 Found by: a model that tested [the two copies of the table](../two-copies-of-the-table.md) on the real programs.
 
 # 2245: a kill and one bad byte empty the table, though one copy is whole
 
-**How it shows.** A command is killed between its two commits, and a byte then goes bad in a page that only the first copy has. The device sets both files aside, and gives the notice `unreadable`.
+**How it showed.** A command is killed between its two commits, and a byte then goes bad in a page that only the first copy has. The device set both files aside, and gave the notice `unreadable`.
 
-**Cause.** The later index wins, and `begin` in `device/ordered/twin.go` never falls back on the other. The same page going bad in both copies also empties the whole table, where release 2.0.0 kept the rows that it could read.
+**Cause.** The later index always won. Nothing said whether the earlier one had all that was acknowledged.
 
-**Fix.** None has been tried. It should fall back on the older copy, since the log shows whether that lacks anything that was acknowledged.
+**Fix.** The log notes each commit, and the table is the newest whole commit that is no older than that. See [the design](../two-copies-of-the-table.md#which-copy-counts).
 
-**Test.** `TestDamageToACommitThatOnlyOneCopyHasLosesNoEarlierRow` is expected to fail.
+**Cost.** One more record in the log for each change of the table that had none.
+
+**Tests.** `TestDamageToACommitThatOnlyOneCopyHasLosesNoEarlierRow` and `TestAnOldCopyDoesNotReplaceADamagedOne`, in `device/folder`.

@@ -1,4 +1,4 @@
-// Says why the first start of a new release is slow. A busy till's upgrade takes minutes, and begins again if the wallet is closed.
+// Says why the first start of a new release is slow. A busy till's upgrade takes minutes.
 
 import { onUpgrade } from "../common/core.js";
 import { h } from "../common/dom.js";

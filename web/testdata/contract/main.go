@@ -8,21 +8,9 @@ import (
 	"fmt"
 	"syscall/js"
 
-	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/device/ordered/orderedtest"
 	"ferrowmere.coop/tallyline/web/internal/bridge"
 )
-
-// A counted store tells the test that it is getting on.
-type counted struct{ ordered.Store }
-
-var updates int
-
-func (s counted) Update(f func(ordered.Writer) error) error {
-	updates++
-	js.Global().Set("updates", updates)
-	return s.Store.Update(f)
-}
 
 func main() {
 	var failures error
@@ -32,7 +20,7 @@ func main() {
 		b, errB := bridge.OpenWithRows(name)
 		err := errors.Join(errA, errB)
 		if err == nil {
-			err = check(counted{a.Rows(key)}, counted{b.Rows(key)})
+			err = check(a.Rows(key), b.Rows(key))
 		}
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
