@@ -84,7 +84,9 @@ func inEachPlace(t *testing.T, seeds uint64, test func(*testing.T, *tradingShop,
 		for name, where := range map[string]place{"folder": inFolder(t.TempDir()), "browser": &inBrowser{list: new(device.Memory)}} {
 			t.Run(fmt.Sprint(name, "/seed ", seed), func(t *testing.T) {
 				t.Parallel()
-				test(t, newTradingShop(t, where), rand.New(rand.NewPCG(seed, 0)))
+				s := newTradingShop(t, where)
+				s.seed = seed
+				test(t, s, rand.New(rand.NewPCG(seed, 0)))
 			})
 		}
 	}
@@ -122,6 +124,7 @@ type tradingShop struct {
 	t        testing.TB
 	ledger   *ledgertest.Committee
 	payer    member.Account
+	seed     uint64
 	bills    int
 	receipts []string
 }
@@ -292,7 +295,7 @@ func TestAPageThatNeitherCopyHasCostsOnlyItsOwnRows(t *testing.T) {
 				t.KeepMemo([]byte(name), bytes.Repeat([]byte(name+filler), 600))
 			}
 		}))
-		if s.spoil(0, "2"+filler); strings.HasSuffix(t.Name(), "0") {
+		if s.spoil(0, "2"+filler); s.seed == 0 {
 			s.spoil(1, "2"+filler)
 		} else {
 			s.replace(1, nil)
@@ -383,7 +386,7 @@ func TestBothCopiesPutBackByOneCommitAreNoticed(t *testing.T) {
 		bill := fixture.Must(s.Issue("hay", 1_00, ""))
 		receipt := fixture.Must(s.payer.Pay(t.Context(), nil, device.Name{Text: "hay"}, fixture.Must(s.payer.Read(bill.Request)))).Receipt
 		verdict := fixture.Must(s.show(receipt))
-		if strings.HasSuffix(t.Name(), "0") {
+		if s.seed == 0 {
 			s.sync(s.payer)
 			s.sync(s.Account)
 		}
@@ -400,7 +403,7 @@ func TestBothCopiesPutBackByOneCommitAreNoticed(t *testing.T) {
 }
 
 func TestBillsThatWerePaidInPartsOrRefundedAreNotToldOfAgainAfterALoss(t *testing.T) {
-	inEachPlace(t, 2, func(t *testing.T, s *tradingShop, _ *rand.Rand) {
+	inEachPlace(t, 3, func(t *testing.T, s *tradingShop, _ *rand.Rand) {
 		inParts := fixture.Must(s.Issue("hay", 2_00, ""))
 		earlier := [2]map[uint64][]byte{s.pieces(0), s.pieces(1)}
 		for part := range 2 {
@@ -410,12 +413,15 @@ func TestBillsThatWerePaidInPartsOrRefundedAreNotToldOfAgainAfterALoss(t *testin
 			s.sync(s.payer)
 			s.sync(s.Account)
 		}
-		if strings.HasSuffix(t.Name(), "0") {
+		if s.seed > 0 { // a refund that comes before its payment is confirmed
 			s.trade(1)
+			earlier = [2]map[uint64][]byte{s.pieces(0), s.pieces(1)}
 			fixture.Must(s.Device.Pay(device.Refunding(fixture.Must(s.Device.Receipts())[0])))
 			s.sync(s.Account)
 			s.sync(s.payer)
 			s.sync(s.Account)
+		}
+		if s.seed == 2 { // every event is left
 			earlier = [2]map[uint64][]byte{s.pieces(0), s.pieces(1)}
 			fixture.Must(s.Issue("oats", 1_00, ""))
 		}

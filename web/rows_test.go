@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -80,4 +81,46 @@ func TestLong_PagesAreSecretAndLeaveNoPiecesAndShowDamage(t *testing.T) {
 		return seen.join();
 	}`, secret))
 	require.Empty(t, phone.FilesWith([]byte(secret)))
+}
+
+// harmBothCopies changes a byte of one page in each copy of a wallet's table.
+const harmBothCopies = `async (number) => {
+	const done = (r) => new Promise((resolve, reject) => { r.onsuccess = r.oncomplete = () => resolve(r.result); r.onerror = reject; });
+	const { name } = (await indexedDB.databases()).find(({ version }) => version === 2);
+	const t = (await done(indexedDB.open(name))).transaction("pages", "readwrite", { durability: "strict" }), pages = t.objectStore("pages");
+	for (const key of [2 ** 50 + number, 2 ** 51 + number]) {
+		const page = await done(pages.get(key));
+		page[20] ^= 1;
+		await done(pages.put(page, key));
+	}
+	await done(t);
+	return "harmed";
+}`
+
+func TestLong_AWalletThatLosesItsIndexOrItsRootFromBothCopiesKeepsItsBillsAndReceipts(t *testing.T) {
+	t.Parallel()
+	var mill struct{ Databases json.RawMessage }
+	readFrozen(t, businessData+"mill", &mill)
+	l, phone := replayLedger(t, businessData+"ledger", 2), browsertest.NewBrowser(t)
+	site := l.serve(t)
+	phone.Open(site.Origin+"/icon.svg").Until("the old records", restoreStores, string(mill.Databases))
+	const kept = `async (text) => {
+		const { call } = await import("/common/core.js");
+		return [(await call("unpaidBills", {})).bills.map(({ ref }) => ref), await call("receive", { text }).catch(({ code }) => code)].join();
+	}`
+	page := phone.Open(site.Origin)
+	page.See("Mill", "Get paid")
+	page.Eval(`async () => { // so that the root has no rows of its own
+		for (let n = 0; n < 80; n++) await (await import("/common/core.js")).call("request", { amount: "1", note: "Honey".repeat(12) });
+		return "";
+	}`)
+	want := page.Eval(kept, l.texts["the mill's receipt"])
+	require.Regexp(t, "^till-.*,already_received$", want)
+	for number := range 2 {
+		phone.Crash()
+		require.Equal(t, "harmed", phone.Open(site.Origin+"/icon.svg").Eval(harmBothCopies, number))
+		page = phone.Open(site.Origin)
+		page.See("Mill", "This device cannot read some of its records")
+		require.Equal(t, want, page.Eval(kept, l.texts["the mill's receipt"]), "page %d", number)
+	}
 }

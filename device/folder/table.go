@@ -40,6 +40,13 @@ func (t tableFiles) Unlock() {
 
 func (t tableFiles) Read(copy int, number uint64) ([]byte, error) { return t[copy].read(number) }
 
+func (t tableFiles) ReadBoth(number uint64) (pages [2][]byte, failed [2]error) {
+	for copy, f := range t {
+		pages[copy], failed[copy] = f.read(number)
+	}
+	return pages, failed
+}
+
 // Write prepares both files before it commits either, so that a full disk changes neither.
 // It commits one at a time, so that a power cut can tear only one pointer.
 func (t tableFiles) Write(changes [2]map[uint64][]byte) (err error) {

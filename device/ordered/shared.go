@@ -6,6 +6,8 @@ import "slices"
 type ListedPages interface {
 	Pages
 	Numbers() ([]uint64, error)
+	// ReadPair is Read for two pages.
+	ReadPair(a, b uint64) ([2][]byte, error)
 }
 
 // A Successor is a store that takes the place of the second release's table, which had one copy, in another form.
@@ -47,6 +49,17 @@ func (s shared) Unlock() { s.Pages.Unlock() }
 // Read implements Copies.
 func (s shared) Read(copy int, number uint64) ([]byte, error) {
 	return s.Pages.Read(firstOf(copy) + number)
+}
+
+// ReadBoth implements Copies.
+func (s shared) ReadBoth(number uint64) (pages [2][]byte, failed [2]error) {
+	pages, err := s.Pages.ReadPair(firstOf(0)+number, firstOf(1)+number)
+	if err != nil { // the fault may lie with only one
+		for copy := range pages {
+			pages[copy], failed[copy] = s.Read(copy, number)
+		}
+	}
+	return pages, failed
 }
 
 // Write implements Copies.

@@ -14,6 +14,8 @@ type Copies interface {
 	Lock() error
 	// Read returns nil if there is no such page. It fails with ErrCorrupt only if trying again cannot help.
 	Read(copy int, number uint64) ([]byte, error)
+	// ReadBoth is Read for each copy. In a browser it takes little longer than one.
+	ReadBoth(number uint64) ([2][]byte, [2]error)
 	// Write replaces pages, and deletes those that are nil. It changes each copy wholly or not at all, and both durably
 	// if it succeeds. If it fails once either may have changed, the code is MaybeSaved.
 	Write(changes [2]map[uint64][]byte) error
@@ -139,9 +141,11 @@ func (t *twinPages) beginEmpty() {
 
 func (t *twinPages) begin() error {
 	var found [2]*index
-	var failed [2]error
-	for c := range found {
-		found[c], failed[c] = t.readIndex(c)
+	stored, failed := t.copies.ReadBoth(0)
+	for c, b := range stored {
+		if failed[c] == nil && b != nil {
+			found[c], failed[c] = t.ownIndex(b)
+		}
 	}
 	expected := *t.expected.Load()
 	if found == [2]*index{} && expected.Commits == 0 {
@@ -184,12 +188,7 @@ func (t *twinPages) adopt(copy int, found [2]*index, othersFailure error) error 
 	return nil
 }
 
-// readIndex returns nil if a copy has none.
-func (t *twinPages) readIndex(copy int) (*index, error) {
-	b, err := t.copies.Read(copy, 0)
-	if err != nil || b == nil {
-		return nil, err
-	}
+func (t *twinPages) ownIndex(b []byte) (*index, error) {
 	x := t.index
 	if x == nil || len(b) == 0 || !bytes.Equal(b, x.stored) {
 		x = indexIn(unseal(b))
@@ -225,12 +224,11 @@ func (t *twinPages) scrub() error {
 // Read checks both copies. Damage to one page is a reason to check all the others.
 func (t *twinPages) Read(number uint64) ([]byte, error) {
 	var page *sealedPage
-	var failed [2]error
-	for c := range failed {
-		if b, err := t.readFrom(c, number); err == nil {
-			page = b
-		} else {
-			failed[c] = err
+	stored, failed := t.copies.ReadBoth(number)
+	for c, b := range stored {
+		found, err := t.verify(number, b)
+		if failed[c] = cmp.Or(failed[c], err); failed[c] == nil {
+			page = found
 		}
 	}
 	if page == nil {
@@ -250,7 +248,12 @@ func (t *twinPages) readFrom(copy int, number uint64) (*sealedPage, error) {
 	b, err := t.copies.Read(copy, number)
 	if err != nil {
 		return nil, err
-	} else if page := unseal(b); page != nil && page.Number == number {
+	}
+	return t.verify(number, b)
+}
+
+func (t *twinPages) verify(number uint64, b []byte) (*sealedPage, error) {
+	if page := unseal(b); page != nil && page.Number == number {
 		if _, same := t.index.lists(page); same {
 			return page, nil
 		}

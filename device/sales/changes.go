@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -178,7 +179,8 @@ func (t *Table) tellBill(c *billChange, payments []*change) {
 		t.emit(e, p.fact())
 	}
 	if t.mayMissState(c.is, payments) || len(payments) == 0 && c.is.fact() != c.was.fact() {
-		t.emit(e, c.is.fact())
+		// A payment's own event tells of its confirmation, so this one's ID does not depend on whether that came first.
+		t.emit(e, strings.ReplaceAll(c.is.fact(), string(IsAccepted), string(IsConfirmed)))
 	}
 	if told.beyondAsked(told.Confirmed) > 0 && slices.ContainsFunc(payments, func(p *change) bool { return p.is.State == IsConfirmed }) {
 		t.emit(Event{Type: "bill.overpaid", Bill: &told}, fmt.Sprint(told.Ref, " overpaid ", told.Confirmed))

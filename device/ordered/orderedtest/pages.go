@@ -2,6 +2,7 @@ package orderedtest
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -36,6 +37,13 @@ func (p *Pages) Unlock() { p.mu.Unlock() }
 func (p *Pages) Read(number uint64) ([]byte, error) {
 	p.Reads++
 	return bytes.Clone(p.Stored[number]), p.fail("read")
+}
+
+// ReadPair implements ordered.ListedPages.
+func (p *Pages) ReadPair(a, b uint64) ([2][]byte, error) {
+	first, errA := p.Read(a)
+	second, errB := p.Read(b)
+	return [2][]byte{first, second}, cmp.Or(errA, errB)
 }
 
 // Numbers implements ordered.ListedPages.

@@ -24,6 +24,17 @@ func (p pages) Lock() ([]byte, error) { return pageOf(await(p.handle, "lock")) }
 
 func (p pages) Read(number uint64) ([]byte, error) { return pageOf(await(p.handle, "read", number)) }
 
+func (p pages) ReadPair(a, b uint64) (pair [2][]byte, _ error) {
+	array, err := await(p.handle, "readEach", a, b)
+	if err != nil {
+		return pair, readFailure(err)
+	}
+	for i := range pair {
+		pair[i], _ = pageOf(array.Index(i), nil)
+	}
+	return pair, nil
+}
+
 func (p pages) Numbers() (numbers []uint64, _ error) {
 	array, err := await(p.handle, "numbers")
 	if err != nil {

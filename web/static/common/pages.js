@@ -57,15 +57,21 @@ export class Pages {
 
   /** @param {number} number */
   async read(number) {
-    const pieces = await this.#database.read(async (transaction) => {
-      const pieces = [];
-      do pieces.push((await result(transaction.objectStore("pages").get(keyOf(number, pieces.length)))) ?? damaged);
-      while (pieces.at(-1).length === pieceBytes);
-      return pieces;
-    });
-    this.#count(number, pieces.length);
-    if (pieces[0] === damaged) return null; // there is no such page
-    return this.#decrypt(pieces.length > 1 ? joined(pieces) : pieces[0], number);
+    return (await this.readEach(number))[0];
+  }
+
+  /**
+   * Reads some pages in one transaction. One that does not exist is null.
+   * @param {number[]} numbers
+   */
+  async readEach(...numbers) {
+    const stored = await this.#database.read((transaction) => Promise.all(numbers.map((number) => readPieces(transaction, number))));
+    return Promise.all(
+      stored.map((pieces, i) => {
+        this.#count(numbers[i], pieces.length);
+        return pieces[0] === damaged ? null : this.#decrypt(pieces.length > 1 ? joined(pieces) : pieces[0], numbers[i]);
+      }),
+    );
   }
 
   /** @returns {Promise<number[]>} of all the pages */
@@ -110,6 +116,17 @@ export class Pages {
 }
 
 const same = (a, b) => (a && b ? indexedDB.cmp(a, b) === 0 : a === b);
+
+/**
+ * @param {IDBTransaction} transaction
+ * @param {number} number
+ */
+async function readPieces(transaction, number) {
+  const pieces = [];
+  do pieces.push((await result(transaction.objectStore("pages").get(keyOf(number, pieces.length)))) ?? damaged);
+  while (pieces.at(-1).length === pieceBytes);
+  return pieces;
+}
 
 async function readHead(transaction) {
   const store = transaction.objectStore("pages");

@@ -119,7 +119,7 @@ export default {
     not_paid: (amount, name) => `Your payment of ${amount} did not reach ${name}.`,
     refused: (amount, name) => `The payment of ${amount} from ${name} will not arrive.`,
     unproven: (amount) => `The payment of ${amount} will not arrive. Its receipt does not prove who made it.`,
-    unreadable: "This device cannot read some of its records. Your balance is not affected, but a note may be missing, or a receipt that is not confirmed yet. For a while, it cannot tell whether some receipts are new.",
+    unreadable: "This device cannot read some of its records. Your balance is not affected, but a bill or a note may be missing, or a receipt that is not confirmed yet. For a while, it cannot tell whether some receipts are new.",
     undone: (what) => `The cooperative has lost some records, so ${what}.`,
     undid: { report_lost: "a device that was removed from your account can use it again. Report it lost again", replace_recovery: "an earlier recovery sheet may work again. Unless you have replaced it since, do that again", pause: "your account is no longer paused. Pause it again if it should be" },
     seen: "Got it",

@@ -119,7 +119,7 @@ export default {
     not_paid: (amount, name) => `Tu pago de ${amount} no ha llegado a ${name}.`,
     refused: (amount, name) => `El pago de ${amount} de ${name} no va a llegar.`,
     unproven: (amount) => `El pago de ${amount} no va a llegar. Su recibo no demuestra quién lo hizo.`,
-    unreadable: "Este dispositivo no puede leer algunos de sus registros. Tu saldo no se ve afectado, pero puede faltar un concepto, o un recibo aún sin confirmar. Durante un tiempo, no podrá saber si algunos recibos son nuevos.",
+    unreadable: "Este dispositivo no puede leer algunos de sus registros. Tu saldo no se ve afectado, pero puede faltar una factura, un concepto o un recibo aún sin confirmar. Durante un tiempo, no podrá saber si algunos recibos son nuevos.",
     undone: (what) => `La cooperativa ha perdido algunos registros, así que ${what}.`,
     undid: { report_lost: "un dispositivo que se quitó de tu cuenta puede usarla de nuevo. Vuelve a darlo por perdido", replace_recovery: "una hoja de recuperación anterior puede volver a servir. Si no la has cambiado desde entonces, hazlo otra vez", pause: "tu cuenta ya no está en pausa. Vuelve a pausarla si hace falta" },
     seen: "Entendido",
