@@ -322,6 +322,7 @@ func (known ids) add(t *testing.T, events []member.Event) {
 		}
 		news := e.Type + string(fixture.Must(json.Marshal(e.Data)))
 		require.Empty(t, known[news], "it has come again under a new ID: %s", news)
+		require.NotContains(t, e.Type, "pending", "that would be the last that the shop heard of a sale")
 		known[news] = e.ID
 	}
 }
@@ -437,4 +438,59 @@ func TestBillsThatWerePaidInPartsOrRefundedAreNotToldOfAgainAfterALoss(t *testin
 			require.True(t, paid.Repeated, "a sync may have listed %s before", paid.ID)
 		}
 	})
+}
+
+func TestAnUnreadEventShowsItsBillAsPaidThoughTheFirstPartComesBackLast(t *testing.T) {
+	s := newTradingShop(t, &inBrowser{list: new(device.Memory)})
+	fixture.Must(s.Issue("hay", 2_00, ""))
+	earlier := [2]map[uint64][]byte{s.pieces(0), s.pieces(1)}
+	for part, others := range []int{1200, 0} { // more than a sync's news
+		draft := fixture.Must(s.payer.Read(fixture.Must(s.Issued("hay")).Request))
+		draft.Amount = 1_00
+		fixture.Must(s.payer.Pay(t.Context(), nil, device.Name{Text: fmt.Sprint(part)}, draft))
+		for range others {
+			fixture.Must(s.payer.Device.Spend(device.Bill{To: draft.To, Amount: 1}))
+		}
+		s.sync(s.payer)
+		s.sync(s.Account)
+	}
+	ofTheBill := func() []member.Event {
+		return slices.DeleteFunc(fixture.Must(s.Events(sales.Place{}, math.MaxInt)), func(e member.Event) bool { return !strings.HasPrefix(e.Type, "bill.") })
+	}
+	told := ofTheBill()
+	for copy, pieces := range earlier {
+		s.replace(copy, pieces)
+	}
+	s.sync(s.Account)
+	again := ofTheBill()
+	require.Len(t, again, 2)
+	for i, e := range again {
+		require.Equal(t, []string{told[i].ID, "bill.confirmed"}, []string{e.ID, e.Type})
+	}
+}
+
+func TestABillStaysRefundedThoughTheRowOfItsRefundIsLost(t *testing.T) {
+	s := newTradingShop(t, inFolder(t.TempDir()))
+	s.trade(1)
+	s.sync(s.payer)
+	s.sync(s.Account)
+	s.ledger.Pass(time.Hour)
+	fixture.Must(s.Device.Pay(device.Refunding(fixture.Must(s.Device.Receipts())[0])))
+	for n := range 3 * device.DefaultRecent { // until the log has forgotten the refund
+		if fixture.Must(s.Device.Spend(device.Bill{To: s.payer.Device.Identity().Account, Amount: 1})); n%50 == 0 {
+			s.ledger.Pass(time.Hour)
+			s.sync(s.Account)
+		}
+	}
+	require.NoError(t, s.open().Store().Update(func(w ordered.Writer) error {
+		n := 0
+		for key := range w.Ascend(ordered.Prefix([]byte("r"))) {
+			if n++; n > 1 { // all the payments but the first
+				w.Delete(key)
+			}
+		}
+		return nil
+	}))
+	require.Equal(t, sales.IsRefunded, fixture.Must(s.Issued("order-0")).State)
+	require.Contains(t, fixture.Must(s.Device.Notices()), device.Notice{Kind: device.ListUnreadable})
 }

@@ -137,9 +137,7 @@ func TestTheFrozenShopsEventsDoNotComeAgainUnderNewIDs(t *testing.T) {
 		}
 		later := fixture.Must(a.Events(told[len(told)-1].Place, 99))
 		require.Greater(t, int64(later[0].Data.(*sales.Loss).Since), newest[0].Time, "the statement would bring that one again")
-		for _, e := range later[1:] {
-			require.Equal(t, "bill.pending", e.Type, "only the doubt of its open receipt is news")
-		}
+		require.Len(t, later, 1)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -17,8 +16,7 @@ type changes struct {
 	payments []*change
 	byID     map[string]*change
 	undone   []protocol.ActionKind
-	loss     protocol.Code   // as in Loss
-	shown    map[string]bool // after a loss of rows, the fact of the bill in each event that is left
+	loss     protocol.Code // as in Loss
 	last     Place
 }
 
@@ -152,15 +150,26 @@ func (t *Table) tell() {
 	for _, c := range t.news.reviewed {
 		t.tellBill(c, byBill[c.is.Ref])
 	}
+	if t.lostVersion != 0 {
+		t.tellWithheld()
+	}
 	for _, c := range byBill[""] {
 		way := "incoming."
 		if c.is.From != nil && *c.is.From == t.Account {
 			way = "outgoing."
 		}
-		t.emit(Event{Type: way + string(c.is.State), Payment: c.is}, c.fact())
+		t.tellOf(c, Event{Type: way + string(c.is.State), Payment: c.is})
 	}
 	if told := t.news.last.index; told > 0 {
 		t.dropOldEvents(2 * told)
+	}
+}
+
+// tellOf passes over a payment that is pending only since the table has lost rows. The shop may have heard that it is
+// confirmed, and would be left with the doubt, since it knows that event's ID.
+func (t *Table) tellOf(p *change, e Event) {
+	if t.lostAt == never || p.is.Why != RestoredCopy {
+		t.emit(e, p.fact())
 	}
 }
 
@@ -169,37 +178,54 @@ func (c *change) fact() string { return c.id + " " + string(c.is.State) }
 
 const paymentsInAnEvent = 100
 
-// tellBill makes an event for each of a bill's payments that has changed, or else one for any other change.
+// tellBill makes an event for each of a bill's payments that has changed, and one for its refunds, or else one for any other change.
+// No ID depends on which changes were heard of together, since that may differ when they are told again.
 // Payers cannot see each other, so it also says when too much has been paid for good.
 func (t *Table) tellBill(c *billChange, payments []*change) {
-	told := *c.is
-	told.Payments = told.Payments[max(0, len(told.Payments)-paymentsInAnEvent):]
-	e := Event{Type: "bill." + string(told.State), Bill: &told}
+	told, e := c.is, c.is.event()
 	for _, p := range payments {
-		t.emit(e, p.fact())
+		if t.mayHaveTold(p) && told.State.Unpaid() && t.mayLackPartsOf(told) {
+			t.store.Put(append([]byte{theWithheld}, p.fact()...), []byte(told.Ref))
+		} else {
+			t.tellOf(p, e)
+		}
 	}
-	if t.mayMissState(c.is, payments) || len(payments) == 0 && c.is.fact() != c.was.fact() {
-		// A payment's own event tells of its confirmation, so this one's ID does not depend on whether that came first.
-		t.emit(e, strings.ReplaceAll(c.is.fact(), string(IsAccepted), string(IsConfirmed)))
+	if told.Refunded != c.was.Refunded || told.Refunded > 0 && slices.ContainsFunc(payments, t.mayHaveTold) {
+		t.emit(e, fmt.Sprint(told.Ref, " refunded ", told.Refunded))
+	} else if len(payments) == 0 && told.fact() != c.was.fact() {
+		t.emit(e, told.fact())
 	}
 	if told.beyondAsked(told.Confirmed) > 0 && slices.ContainsFunc(payments, func(p *change) bool { return p.is.State == IsConfirmed }) {
-		t.emit(Event{Type: "bill.overpaid", Bill: &told}, fmt.Sprint(told.Ref, " overpaid ", told.Confirmed))
+		t.emit(Event{Type: "bill.overpaid", Bill: e.Bill}, fmt.Sprint(told.Ref, " overpaid ", told.Confirmed))
 	}
 }
 
-// mayMissState reports whether a shop could pass over the only events that show a bill as it is, since it has had their IDs.
-// That takes a payment which was told of before a loss of rows, and a refund or another payment that came after it.
-func (t *Table) mayMissState(b *Issued, told []*change) bool {
-	if t.lostVersion == 0 || t.bill(t.Account, b.Ref).after == t.lostVersion || t.news.shown[b.fact()] {
-		return false
-	}
-	last := protocol.Time(-1)
-	for _, p := range told {
-		if p.is.line.At <= t.lostAt {
-			last = max(last, p.is.line.At)
+// After a loss of rows, a bill's later payment may come back before its first. Its event would show the bill as unpaid,
+// and a shop that has had the first one's ID would pass over the correction. So the event waits for the statement.
+
+// mayHaveTold reports whether a payment was confirmed before the table lost rows.
+func (t *Table) mayHaveTold(p *change) bool {
+	return t.lostAt != never && p.is.State == IsConfirmed && p.is.line.At <= t.lostAt
+}
+
+func (t *Table) mayLackPartsOf(b *Issued) bool {
+	return t.JustLost() || t.Behind != 0 || t.Lacks() && t.Gaps[0].reached.At >= b.earliestPaid()
+}
+
+func (t *Table) tellWithheld() {
+	for key, ref := range t.store.Ascend(ofKind(theWithheld)) {
+		b := t.Issued(string(ref))
+		if b != nil && b.State.Unpaid() && t.mayLackPartsOf(b) {
+			continue
+		} else if t.store.Delete(key); b != nil {
+			t.emit(b.event(), string(key[1:]))
 		}
 	}
-	return last >= 0 && (b.Refunded > 0 || len(told) < len(b.Payments) && slices.ContainsFunc(b.Payments, func(p Transfer) bool { return cmp.Or(p.line.At, notYet) > last }))
+}
+
+func (b Issued) event() Event {
+	b.Payments = b.Payments[max(0, len(b.Payments)-paymentsInAnEvent):]
+	return Event{Type: "bill." + string(b.State), Bill: &b}
 }
 
 func (b *Issued) fact() string {

@@ -159,12 +159,8 @@ func (e *Event) survivorKey() []byte { return append([]byte{survivors}, e.Fact[:
 // keepSurvivors notes the events that a loss of rows has left, and posts them again, since it may have taken them from the outbox.
 func (t *Table) keepSurvivors() {
 	var keys [][]byte
-	t.news.shown = map[string]bool{}
 	for _, e := range t.eventsIn(theEvents, Place{}, math.MaxInt) {
 		t.Version = max(t.Version, e.Place.version) // its program may have died before the device noted that
-		if e.Bill != nil {
-			t.news.shown[e.Bill.fact()] = true
-		}
 		if keys = append(keys, e.survivorKey()); t.Posts {
 			t.write(e.Place.in(theOutbox), e.walk)
 		}

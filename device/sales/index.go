@@ -16,6 +16,7 @@ const (
 	theAccount    = 'B'
 	theOverdue    = 'C' // what the last events said of standing orders
 	theUnseenLoss = 'D'
+	theWithheld   = 'E' // the facts of events that wait for the rest of their bills
 	theWitness    = 'W'
 	theIssued     = 'd' // by FirstRef
 	theEvents     = 'e' // by Place

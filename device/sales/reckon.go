@@ -21,8 +21,8 @@ func (t *Table) reckon(b Issued) *Issued {
 	for i, kept := range t.lessRefunds(parts) {
 		p := t.transfer(kept.Sale, t.judge(kept.Sale))
 		was := known[p.spend()]
-		if p.Refunded, p.early = parts[i].amount-kept.amount, was.early; was.line != (Line{}) && was.line.At <= t.Floor.At {
-			p.Refunded = max(p.Refunded, was.Refunded) // its refunds may have left the window
+		if p.Refunded, p.early = parts[i].amount-kept.amount, was.early; was.line != (Line{}) && (was.line.At <= t.Floor.At || was.line.At <= t.lostAt && t.mayLackPartsOf(&b)) {
+			p.Refunded = max(p.Refunded, was.Refunded) // its refunds may have left the window, or been lost
 		}
 		payments, present[p.spend()] = append(payments, p), true
 	}
