@@ -125,7 +125,7 @@ func (d *Device) namedExactly(name Name) (a *answer, err error) {
 	if name.Brief {
 		err = d.consult(look)
 	} else {
-		err = d.edit(look)
+		err = d.peek(look)
 	}
 	if err == nil && memo == nil && used {
 		err = errNameTaken

@@ -43,8 +43,26 @@ func (d *Device) edit(work func(*sales.Table)) error {
 }
 
 // consult is edit for paying and syncing, which must go on whatever has become of the table. It may save nothing.
-// In the place of a damaged table it gives an empty one, and in that of one that there is no room to upgrade, a copy in memory.
+// In the place of a table that cannot be read at all, it gives an empty one.
 func (d *Device) consult(look func(*sales.Table)) error {
+	err := d.peek(look)
+	if errors.Is(err, ordered.ErrCorrupt) {
+		d.damage = max(d.damage, noticed)
+		return d.transact(ordered.Memory(), look)
+	}
+	return err
+}
+
+// Peek is FromTable for a function that only reads, and on which paying depends.
+func Peek[T any](d *Device, look func(*sales.Table) T) (T, error) {
+	return get(d, func() (result T, _ error) {
+		err := d.peek(func(t *sales.Table) { result = look(t) })
+		return result, err
+	})
+}
+
+// peek is edit, but makes do with a copy in memory if there is no room to upgrade or rebuild the table. It may save nothing.
+func (d *Device) peek(look func(*sales.Table)) error {
 	store := d.storage.Store()
 	if err := d.upgrade(); err != nil && d.old == nil {
 		return err
@@ -60,9 +78,6 @@ func (d *Device) consult(look func(*sales.Table)) error {
 	err := d.orRebuilt(store, func(t *sales.Table) { look(t); looked = true })
 	if looked {
 		return nil
-	} else if errors.Is(err, ordered.ErrCorrupt) {
-		d.damage = max(d.damage, noticed)
-		return d.transact(ordered.Memory(), look)
 	}
 	return err
 }
@@ -171,7 +186,7 @@ func (o *ownPayments) Refused() []uint64 {
 }
 
 // LastHeard returns the account as of the last sync.
-func (d *Device) LastHeard() (sales.Heard, error) { return FromTable(d, (*sales.Table).LastHeard) }
+func (d *Device) LastHeard() (sales.Heard, error) { return Peek(d, (*sales.Table).LastHeard) }
 
 // Statement says how much of the account's statement the device has.
 func (d *Device) Statement() (sales.Statement, error) {

@@ -10,7 +10,7 @@ import (
 
 // Repeats returns the payment that a bill seems to repeat, as sales.Table.Repeats finds it, or nil. It needs no network.
 func (a Account) Repeats(bill device.Bill) *sales.Payment {
-	found, _ := device.FromTable(a.Device, func(t *sales.Table) *sales.Payment { // no payment fails for want of the question
+	found, _ := device.Peek(a.Device, func(t *sales.Table) *sales.Payment { // no payment fails for want of the question
 		return t.Repeats(protocol.Entry{To: bill.To, Amount: bill.Amount, Ref: bill.Ref, Refund: bill.Refund})
 	})
 	return found

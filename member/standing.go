@@ -150,7 +150,7 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 		return nil, err
 	}
 	defer a.tellUnpaid()
-	due, err := device.FromTable(a.Device, func(t *sales.Table) (due []Instalment) {
+	due, err := device.Peek(a.Device, func(t *sales.Table) (due []Instalment) {
 		for _, s := range orders {
 			for n, try := range s.DueBy(t.Heard) {
 				due = append(due, Instalment{ID: s.ID, Day: s.Day(try.Day), To: s.To, Amount: s.Amount, try: try, triedBefore: n == 0 && s.Why != protocol.OK})

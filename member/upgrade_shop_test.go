@@ -182,3 +182,21 @@ func TestAnOldFolderThatIsPutBackAddsWhatTheTableHasLost(t *testing.T) {
 	require.Equal(t, sales.IsAccepted, fixture.Must(a.Issued("accepted")).State)
 	require.Equal(t, handIn, fixture.Must(a.Device.HandIn(fixture.Must(a.Device.Unsettled())[0])))
 }
+
+func TestTheFrozenShopPaysNamesAndStandingOrdersThoughItHasNoRoomToBeUpgraded(t *testing.T) {
+	a, _ := copyFrozenShop(t).openCramped()
+	ben := fixture.Must(a.Standing())[0].To
+	wage := member.Draft{Bill: device.Bill{To: ben, Amount: 1_00}}
+	require.NotZero(t, fixture.Must(a.Pay(t.Context(), nil, device.Name{Text: "Wage-0"}, wage)).Repeated)
+	require.Zero(t, fixture.Must(a.Pay(t.Context(), nil, device.Name{Text: "new"}, wage)).Repeated)
+	require.NotNil(t, a.Repeats(wage.Bill))
+	for _, order := range fixture.Must(a.Standing()) {
+		fixture.Must(a.Device.EditStanding(order.ID, func(table *sales.Table, s *sales.Standing) error {
+			*s = sales.Standing{Schedule: s.Schedule}
+			s.First, s.Last, s.Amount, s.To = s.DateAt(table.Heard), "", 1, ben+1
+			table.Vouch(s)
+			return nil
+		}))
+	}
+	require.Len(t, fixture.Must(a.PayStanding(t.Context(), nil)), 3)
+}
