@@ -273,5 +273,5 @@ func TestAReceiptThatNamesNoDeviceIsGoodAtOneWhetherOrNotTheyHaveSynced(t *testi
 	receipt := w.do("pay --device phone %s 5", shop).Receipt
 	w.equal("at the main device", w.do("receive --device office %s", receipt).Progress, "saved")
 	w.equal("at a device that has not synced", w.do("receive --device fresh %s", receipt).Progress, "pending")
-	w.equal("at a device whose history was deleted", w.do("receive --device gate %s", receipt).Progress, "pending")
+	w.says(w.refused("restored_copy", "receive --device gate %s", receipt).Message, "is kept as pending") // its table was deleted
 }

@@ -27,7 +27,7 @@ type Old struct {
 
 	receipts  map[Ticket]*oldReceipt
 	rivals    []*oldReceipt
-	counted   map[oldRunKey]oldRun
+	counted   map[oldRunKey]*oldRun
 	forgotten []protocol.SpendID
 	shelved   bool
 }
@@ -143,9 +143,9 @@ func (o *Old) ReadWaits(c *codec.Codec) {
 func (o *Old) ReadCounted(c *codec.Codec) {
 	var run oldRun
 	if c.Struct(&run); o.counted == nil {
-		o.counted = map[oldRunKey]oldRun{}
+		o.counted = map[oldRunKey]*oldRun{}
 	}
-	o.counted[run.Key] = run
+	o.counted[run.Key] = &run
 }
 
 func (o *Old) ReadForgotten(c *codec.Codec) {
@@ -281,8 +281,8 @@ func (c *copying) copyReceipts() {
 	for _, k := range c.rivals {
 		c.do(func(t *Table) { t.keepRival(c.sale(t, k, c.Epoch, 0), k.handIn) })
 	}
-	for _, run := range slices.SortedFunc(maps.Values(c.counted), func(a, b oldRun) int { return bytes.Compare(a.Key.stored(), b.Key.stored()) }) {
-		c.do(func(t *Table) { t.write(run.Key.stored(), func(c *codec.Codec) { c.Struct(&run) }) })
+	for _, run := range slices.SortedFunc(maps.Values(c.counted), func(a, b *oldRun) int { return bytes.Compare(a.Key.stored(), b.Key.stored()) }) {
+		c.do(func(t *Table) { t.write(run.Key.stored(), func(c *codec.Codec) { c.Struct(run) }) })
 	}
 	for _, id := range c.forgotten {
 		c.do(func(t *Table) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/device/sales"
-	"ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/internal/app/table/sheet"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -48,7 +48,7 @@ func (w *Wallet) Export(ctx context.Context, e Exporting) (Exported, error) {
 		return Exported{}, err
 	}
 	var rows strings.Builder
-	out := table.NewWriter(&rows)
+	out := sheet.NewWriter(&rows)
 	for _, p := range found.Payments {
 		var id any = p.ID
 		if spend, err := protocol.ParseSpend(p.ID); err == nil {
@@ -69,7 +69,7 @@ func (w *Wallet) Export(ctx context.Context, e Exporting) (Exported, error) {
 func (w *Wallet) head(e Exporting, at Progress) (string, error) {
 	now, err := w.own.Summary()
 	var head strings.Builder
-	out := table.NewWriter(&head, "time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of", "balance_change")
+	out := sheet.NewWriter(&head, "time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of", "balance_change")
 	if at.Incomplete || now.Lacks || now.Behind || now.Balance != at.Balance { // another tab may have synced or paid meanwhile
 		out.Row("", "incomplete", "", "", "", "", "", e.Words["incomplete"], "", "", "")
 	}
