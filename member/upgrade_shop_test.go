@@ -138,6 +138,7 @@ func TestTheFrozenShopsEventsDoNotComeAgainUnderNewIDs(t *testing.T) {
 		later := fixture.Must(a.Events(told[len(told)-1].Place, 99))
 		require.Greater(t, int64(later[0].Data.(*sales.Loss).Since), newest[0].Time, "the statement would bring that one again")
 		require.Len(t, later, 1)
+		require.Equal(t, putBack, fixture.Must(a.Device.LastHeard()).Account != nil)
 	}
 }
 

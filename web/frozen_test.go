@@ -313,6 +313,12 @@ func TestLong_EachBrowserUpgradesItsFrozenWalletAndSyncsIt(t *testing.T) {
 
 func TestLong_AFrozenWalletOutlastsAFullDiskAndAKilledUpgradeAndShutsOutOldTabs(t *testing.T) {
 	t.Parallel()
+	for commits := 1; commits <= 4; commits++ { // each on its own wallet, since an upgrade goes on from where it was killed
+		t.Run(fmt.Sprint("killed after ", commits), func(t *testing.T) { upgradeAfterAFullDiskAndAKill(t, commits) })
+	}
+}
+
+func upgradeAfterAFullDiskAndAKill(t *testing.T, commits int) {
 	var f frozenWallet
 	readFrozen(t, "stall", &f)
 	phone, site := browsertest.NewBrowser(t), replayFrozen(t).serve(t)
@@ -336,9 +342,8 @@ func TestLong_AFrozenWalletOutlastsAFullDiskAndAKilledUpgradeAndShutsOutOldTabs(
 	page.See("needs some room", "Nothing is lost")
 	page.Inspect("no-room-to-upgrade")
 
-	for commits := 1; commits <= 4; commits++ {
-		phone.Crash()
-		page := unlock(fmt.Sprintf(`{
+	phone.Crash()
+	page = unlock(fmt.Sprintf(`{
 			const { transaction } = IDBDatabase.prototype;
 			let left = %d;
 			IDBDatabase.prototype.transaction = function (stores, mode, ...rest) {
@@ -347,10 +352,9 @@ func TestLong_AFrozenWalletOutlastsAFullDiskAndAKilledUpgradeAndShutsOutOldTabs(
 				return t;
 			};
 		}`, commits))
-		page.See("is rearranging your payments")
-		page.Until("its progress", `() => document.querySelector(".held-up progress[value]")`)
-		page.Until("the upgrade to stop", `async () => (await navigator.locks.query()).held.some(({ name }) => name === "stuck")`)
-	}
+	page.See("is rearranging your payments")
+	page.Until("its progress", `() => document.querySelector(".held-up progress[value]")`)
+	page.Until("the upgrade to stop", `async () => (await navigator.locks.query()).held.some(({ name }) => name === "stuck")`)
 	phone.Crash()
 	page = unlock("")
 	page.See("1,972.70")

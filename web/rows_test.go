@@ -93,8 +93,9 @@ const harmBothCopies = `async (number) => {
 		page[20] ^= 1;
 		await done(pages.put(page, key));
 	}
+	const count = await done(pages.count());
 	await done(t);
-	return "harmed";
+	return count > 5 ? "harmed" : "the table has only one page";
 }`
 
 func TestLong_AWalletThatLosesItsIndexOrItsRootFromBothCopiesKeepsItsBillsAndReceipts(t *testing.T) {
@@ -111,7 +112,7 @@ func TestLong_AWalletThatLosesItsIndexOrItsRootFromBothCopiesKeepsItsBillsAndRec
 	page := phone.Open(site.Origin)
 	page.See("Mill", "Get paid")
 	page.Eval(`async () => { // so that the root has no rows of its own
-		for (let n = 0; n < 80; n++) await (await import("/common/core.js")).call("request", { amount: "1", note: "Honey".repeat(12) });
+		for (let n = 0; n < 200; n++) await (await import("/common/core.js")).call("request", { amount: "1", note: "Honey".repeat(12) });
 		return "";
 	}`)
 	want := page.Eval(kept, l.texts["the mill's receipt"])

@@ -13,4 +13,4 @@ If one copy was put back and the other's first block was bad, the newer file was
 
 **Cost.** The rebuilding holds the table in memory, and needs room for two more copies in a folder. `notices` reads both files.
 
-**Tests.** `TestAPageThatNeitherCopyHasCostsOnlyItsOwnRows`, `TestABillStaysRefundedThoughTheRowOfItsRefundIsLost` and `TestLong_RandomPairsOfFaultsAreNoticedAndRepeatNothing`, in `member`. `TestAnOldCopyDoesNotReplaceADamagedOne` and `TestAPowerCutAtAnyWriteOfARestartLosesNoneOfTheRemains`, in `device/folder`.
+**Tests.** `TestAPageThatNeitherCopyHasCostsOnlyItsOwnRows`, `TestABillStaysRefundedThoughTheRowOfItsRefundIsLost` and `TestLong_RandomPairsOfFaultsAreNoticedAndRepeatNothing`, in `member`. `TestAnOldCopyDoesNotReplaceADamagedOne` and `TestAPowerCutAtAnyWriteOfARestartLosesNoneOfTheRemains`, in `device/folder`. `TestLong_AWalletThatLosesItsIndexOrItsRootFromBothCopiesKeepsItsBillsAndReceipts`, in `web`.
