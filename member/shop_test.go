@@ -290,7 +290,7 @@ func TestABillWhosePaymentVersionTwoGaveUpOnIsFoundPaid(t *testing.T) {
 
 	require.NoError(t, till.Device.Edit((*sales.Table).RecheckBills))
 	require.Equal(t, "bill 9.00 of 9.00", w.plays("till syncs"))
-	require.ElementsMatch(t, []string{"bill.confirmed", "bill.refunded", "outgoing.confirmed"}, strings.Fields(w.plays("till tells")))
+	require.ElementsMatch(t, []string{"bill.confirmed", "bill.refunded", "bill.refunded", "outgoing.confirmed"}, strings.Fields(w.plays("till tells")), "each payment and refund has its event")
 	require.Equal(t, "4.00", w.plays("till awaits"))
 	require.False(t, fixture.Must(till.Summary()).Lacks)
 }
