@@ -71,6 +71,15 @@ func (b Bill) digest() string {
 	return string(hash[:])
 }
 
+// isFor allows for a printed code's note, of which the payment had only the start if it was made under version 1 of the rules.
+func (a *answer) isFor(b Bill) bool {
+	cut := b
+	if note, till := sales.SplitTill(b.Ref); !b.Single {
+		cut.Ref = sales.WithTill(Fitting(note, till, 1), till)
+	}
+	return a.digest == "" || a.digest == b.digest() || a.digest == cut.digest()
+}
+
 // PaidAs returns the payment that was made under a name, if one was, as Pay would again.
 func (d *Device) PaidAs(name Name) (paid Paid, found bool, err error) {
 	paid, err = get(d, func() (Paid, error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
@@ -69,4 +70,20 @@ func TestALongNameThatVersionTwoStoredInScatteredCapitalsPaysOnce(t *testing.T) 
 	if _, err := payer.Pay(bill); err == nil {
 		t.Error("it paid again")
 	}
+}
+
+func TestANamedPaymentIsKnownAgainOnceItsNoteHasMoreRoom(t *testing.T) {
+	_, payer, shop := newPair(t)
+	under := func(rules int) Bill {
+		return Bill{To: shop.Account, Amount: 1, Name: Name{Text: "fare"}, Ref: sales.WithTill(Fitting("return ticket for the evening ferry", 7, rules), 7)}
+	}
+	fixture.Must(payer.Pay(under(1)))
+	again, err := payer.Pay(under(2))
+	require.NoError(t, err)
+	require.NotZero(t, again.Repeated)
+}
+
+func TestALongNoteThatEndsLikeATillsNameIsKeptWhole(t *testing.T) {
+	const note = "Bread and milk for the week @till07"
+	require.Equal(t, note, new(Bill{Ref: note}.entry(0)).Spelt().Ref)
 }

@@ -1,6 +1,8 @@
 package device
 
 import (
+	"strings"
+
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -10,6 +12,9 @@ import (
 func setReference(e *protocol.Entry, text string) {
 	if e.Ref = text; len(text) > protocol.MaxRefBytes && protocol.PlainText(text) {
 		note, till := sales.SplitTill(text)
+		if !strings.HasSuffix(text, sales.WithTill("", till)) { // no till writes its number so
+			note, till = text, 0
+		}
 		e.Ref, e.Extension = sales.WithTill("", till), protocol.LongNote(note)+e.Extension
 	}
 }

@@ -66,7 +66,7 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 	return get(d, func() (paid Paid, _ error) {
 		if earlier, err := d.named(bill.Name); err != nil {
 			return paid, err
-		} else if earlier != nil && earlier.digest != "" && earlier.digest != bill.digest() {
+		} else if earlier != nil && !earlier.isFor(bill) {
 			return paid, protocol.Errorf(NameUsed, "nothing was paid: another payment, entry %d, has that name; choose a new one", earlier.Seq)
 		} else if earlier != nil {
 			return d.repeat(earlier)

@@ -26,3 +26,15 @@ A single payment now keeps its exact name, and the other spelling is refused, wh
 ## A standing order that is set up again
 
 Naming a wallet's order after its payee would have kept a day from being paid twice, but would have skipped the first day of a second, different order without a word, and would not help on a new phone. The wallet looks in the account's history instead, and asks.
+
+## Tests that wait longer than a member would
+
+After they had failed on a starved machine, the service's test was made to retry on status 503, and some commands' tests were given `--timeout 1h`. We found no bug behind either: seven starved nodes can be silent for six seconds.
+The service's test now fails on a 503 that comes any sooner. The usual limits are tested in virtual time, by `TestPaymentsAtOnceNeedNoRetryWhileTheCommitteeAnswers` and `TestTwoSilentNodesLetNoRequestBePaidTwice`. The second showed that a counter's one second left no time to get past two silent nodes, so a client with a deadline now calls other nodes sooner.
+
+Four copies of the two browser tests of paying, on two cores, still fail at the wallet's first load. That is eight browsers and 56 nodes. In a sample of 20 s the idle nodes took over half of both cores, while the threads that Chromium runs at a lower priority had 2 s between them and waited for 160 s.
+Chromium's `--disable-renderer-backgrounding` did not help. With one test at a time in each copy, all eight runs passed, and the longest first load took 33 s of its 90.
+
+## Leads that did not repeat
+
+Four equal refunds at once gave one answer in each of 25 rounds, as [2017](bugs/2017-a-full-refund-pays-nothing.md) intends. `bookkeeper appoint` was killed nine times, four of them after it had written its key, and each second run finished it, as [1586](bugs/1586-an-unanswered-appointment-is-called-void.md) intends.

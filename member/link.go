@@ -17,10 +17,15 @@ const linkMark = "#bill/"
 // afarOption ends every link. It says that the request is meant to be paid later, and shows that the link is whole.
 const afarOption = "&afar=1"
 
+// linkOption comes first in a link that has no wallet's address. Without it, the start of one would pass for a printed code.
+const linkOption = "link=1&"
+
 // Link returns the address that opens the wallet at a request. With no wallet's address, it is a text to paste there.
 func Link(wallet, request string) string {
 	if wallet != "" {
 		request = wallet + linkMark + strings.TrimPrefix(request, device.InvoicePrefix)
+	} else {
+		request = strings.Replace(request, "?", "?"+linkOption, 1)
 	}
 	return request + afarOption
 }
@@ -28,6 +33,9 @@ func Link(wallet, request string) string {
 // RequestIn returns the request in a link, and any other text as it is.
 func RequestIn(text string) (string, error) {
 	_, rest, isLink := strings.Cut(text, linkMark)
+	if _, query, _ := strings.Cut(strings.TrimSpace(text), "?"); !isLink && query != "" && strings.HasPrefix(linkOption, query[:min(len(query), len(linkOption))]) {
+		_, rest, isLink = strings.Cut(text, device.InvoicePrefix)
+	}
 	if !isLink {
 		return withoutPunctuation(strings.TrimSpace(text)), nil
 	}

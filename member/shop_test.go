@@ -276,6 +276,16 @@ func TestALinkIsReadWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
+func TestALinkWithNoWalletsAddressIsReadWholeOrNotAtAll(t *testing.T) {
+	w := newWorld(t)
+	link := member.Link("", fixture.Must(w.shop().Issue("hay", 240_00, "Hay")).Request)
+	require.True(t, fixture.Must(w.phones["phone"].Read(link+".")).Afar)
+	for end := strings.Index(link, "?") + 2; end < len(link); end++ { // Less is only an account's number.
+		_, err := w.phones["phone"].Read(link[:end])
+		require.Equal(t, device.BadInvoice, protocol.CodeOf(err), link[:end])
+	}
+}
+
 func TestABillWhosePaymentVersionTwoGaveUpOnIsFoundPaid(t *testing.T) {
 	w := newWorld(t)
 	require.Equal(t, "bill.confirmed incoming.confirmed", w.plays("open shop 100.00 office", "open ana 100.00 phone", "add till to shop receive-only", "till window -1", "till syncs", "till listens",

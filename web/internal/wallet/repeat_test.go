@@ -1,6 +1,9 @@
 package wallet
 
 import (
+	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -77,4 +80,18 @@ func TestAStandingOrderThatWouldPayAPeriodAgainIsAddedOnlyOnceTheMemberHasBeenAs
 	require.Equal(t, AskAgain, add(replacement, again))
 	again.Despite = fixture.Must(replacement.CheckStanding(t.Context(), again))
 	require.Equal(t, protocol.OK, add(replacement, again))
+}
+
+func TestOfEqualStandingOrdersThatAreAddedAtOnceAllButOneAreAskedAbout(t *testing.T) {
+	n := newTown(t)
+	ada, mill := n.member(), n.member().Wallet.account()
+	var codes [8]protocol.Code
+	var tabs sync.WaitGroup
+	for i := range codes {
+		tabs.Go(func() {
+			codes[i] = protocol.CodeOf(errOf(ada.AddStanding(t.Context(), Ordering{Draft: Draft{Account: mill, Amount: 1_00, Attempt: fmt.Sprint(i)}, Every: "week"})))
+		})
+	}
+	tabs.Wait()
+	require.ElementsMatch(t, append(slices.Repeat([]protocol.Code{AskAgain}, 7), protocol.OK), codes)
 }

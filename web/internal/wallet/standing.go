@@ -5,7 +5,9 @@ import (
 	"context"
 	"time"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -28,15 +30,15 @@ func (o Ordering) schedule() sales.Schedule {
 
 // CheckStanding refuses what AddStanding would, so that the member confirms only what can be saved.
 func (w *Wallet) CheckStanding(_ context.Context, o Ordering) (Overlap, error) {
-	overlap, _, err := w.overlap(o.schedule())
+	overlap, _, err := overlapOf(w.own, o.schedule())
 	return overlap, cmp.Or(err, w.own.CheckOrder(o.schedule(), time.Local))
 }
 
-func (w *Wallet) overlap(s sales.Schedule) (overlap Overlap, added bool, _ error) {
-	if p := w.own.OrderRepeats(s, time.Local); p != nil {
+func overlapOf(own member.Account, s sales.Schedule) (overlap Overlap, added bool, _ error) {
+	if p := own.OrderRepeats(s, time.Local); p != nil {
 		overlap.Repeats = *repeatOf(p)
 	}
-	orders, err := w.own.Standing()
+	orders, err := own.Standing()
 	for _, other := range orders {
 		if added = added || other.ID == s.ID; other.To == s.To && other.Next != "" {
 			overlap.Orders++
@@ -46,16 +48,21 @@ func (w *Wallet) overlap(s sales.Schedule) (overlap Overlap, added bool, _ error
 }
 
 // AddStanding gives the device a standing order, which its syncs pay.
-func (w *Wallet) AddStanding(_ context.Context, o Ordering) (None, error) {
-	if now, added, err := w.overlap(o.schedule()); err != nil || !added && now != o.Despite {
-		return None{}, cmp.Or(err, protocol.Errorf(AskAgain, "nothing was added: the order may pay what is paid already"))
+func (w *Wallet) AddStanding(_ context.Context, o Ordering) (_ None, err error) {
+	w.device.Together(func(d *device.Device) { err = o.addTo(member.Account{Device: d}) }) // so that no other tab comes between the check and the order
+	return None{}, err
+}
+
+func (o Ordering) addTo(own member.Account) error {
+	if now, added, err := overlapOf(own, o.schedule()); err != nil || !added && now != o.Despite {
+		return cmp.Or(err, protocol.Errorf(AskAgain, "nothing was added: the order may pay what is paid already"))
 	}
-	add := w.own.Order
+	add := own.Order
 	if o.Despite != (Overlap{}) {
-		add = w.own.OrderAnyway
+		add = own.OrderAnyway
 	}
 	_, _, err := add(o.schedule(), time.Local)
-	return None{}, err
+	return err
 }
 
 // CancelStanding ends one.
