@@ -33,7 +33,7 @@ After they had failed on a starved machine, the service's test was made to retry
 The service's test now fails on a 503 that comes any sooner. The usual limits are tested in virtual time, by `TestPaymentsAtOnceNeedNoRetryWhileTheCommitteeAnswers` and `TestTwoSilentNodesLetNoRequestBePaidTwice`. The second showed that a counter's one second left no time to get past two silent nodes, so a client with a deadline now calls other nodes sooner.
 
 Four copies of the two browser tests of paying, on two cores, still fail at the wallet's first load. That is eight browsers and 56 nodes. In a sample of 20 s the idle nodes took over half of both cores, while the threads that Chromium runs at a lower priority had 2 s between them and waited for 160 s.
-Chromium's `--disable-renderer-backgrounding` did not help. With one test at a time in each copy, all eight runs passed, and the longest first load took 33 s of its 90.
+Chromium's `--disable-renderer-backgrounding` did not help. With that flag and one test at a time in each copy, all eight runs passed, and the longest first load took 33 s of its 90.
 
 ## Leads that did not repeat
 
