@@ -70,10 +70,11 @@ type Device struct {
 	storage Home
 
 	mu         sync.Mutex
-	unreadable error // why the storage's records could not be loaded
-	unwritable error // why a write has failed in this turn at the storage
-	damage     int   // see ListUnreadable
-	nested     bool  // it works within Together, which saves all at the end
+	unreadable error  // why the storage's records could not be loaded
+	unwritable error  // why a write has failed in this turn at the storage
+	readings   []byte // the record of this turn, for as long as that has only what the clocks said
+	damage     int    // see ListUnreadable
+	nested     bool   // it works within Together, which saves all at the end
 	state
 }
 
@@ -148,7 +149,7 @@ func (d *Device) do(operation func() error) error {
 		return err
 	}
 	d.checkOldRecord()
-	d.tick(protocol.TimeOf(d.config.Now()), d.config.Uptime())
+	d.readClocks()
 	refusal := operation()
 	if err := d.save(); err != nil {
 		return err
@@ -158,9 +159,17 @@ func (d *Device) do(operation func() error) error {
 		d.followTable()
 	} else if !d.nested { // a refusal may have changed the table too
 		d.noteReach()
-		_ = d.save()
+		_ = d.flush()
 	}
 	return refusal
+}
+
+func (d *Device) readClocks() {
+	first := len(d.unsaved) == 0
+	d.tick(protocol.TimeOf(d.config.Now()), d.config.Uptime())
+	if d.readings = nil; first {
+		d.readings = append(d.readings, d.unsaved...)
+	}
 }
 
 func (d *Device) reload(records [][]byte) {

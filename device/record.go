@@ -1,6 +1,7 @@
 package device
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -117,8 +118,15 @@ func (s *state) noteClock() {
 
 func (s *state) noteProof() { s.unsaved = appendPart(s.unsaved, partProof, nil, s.proof) }
 
-// save makes the operation's changes durable.
+// save makes the operation's changes durable. One that has only read the clocks must work on a full disk, so that note waits for its end, and may fail.
 func (d *Device) save() error {
+	if bytes.Equal(d.unsaved, d.readings) {
+		return nil
+	}
+	return d.flush()
+}
+
+func (d *Device) flush() error {
 	if len(d.unsaved) == 0 {
 		return nil
 	}
@@ -149,7 +157,7 @@ func (d *Device) compact() error {
 
 // store writes nothing more in a turn once a write has failed. The device does not know what the storage holds until it has read it again.
 func (d *Device) store(write func(record []byte) error, record []byte) error {
-	if d.unwritable == nil {
+	if d.readings = nil; d.unwritable == nil {
 		d.unwritable = write(record)
 	}
 	return d.unwritable
@@ -162,7 +170,10 @@ func (d *Device) Leave(to Storage, move func(record []byte) error) error {
 		if err := d.edit(func(*sales.Table) {}); err != nil { // which upgrades it
 			return err
 		}
+		d.noteReach()
+		d.unwritable = errors.New("the device is being moved") // or a last note could bring its old log back
 		moved := d.state
+		d.unsaved, d.readings = nil, nil
 		moved.Stamp = stampOf(to)
 		return move(moved.whole())
 	})

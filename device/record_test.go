@@ -168,6 +168,19 @@ func TestAStorageThatFailsMakesNoDevice(t *testing.T) {
 	require.Equal(t, errDisk, errOf(Create(&failing{Memory: new(Memory), armed: true}, payer.config(), payer.Identity())))
 }
 
+func TestADeviceThatCannotNoteTheTimeStillShowsWhatItHasSaved(t *testing.T) {
+	c, payer, shop := newPair(t)
+	paid, storage := payer.pay(shop, 1), &failing{Memory: payer.memory.Clone(), armed: true}
+	c.Pass(time.Hour)
+	d := fixture.Must(Open(storage, payer.config()))
+	storage.armed = true
+	shop.expectReceive(fixture.Must(d.Receipt(paid.Seq)), protocol.OK)
+	storage.armed = true
+	require.Empty(t, fixture.Must(d.Receipts()))
+	storage.armed = true
+	require.Equal(t, errDisk, errOf(d.Pay(Bill{To: shop.Account, Amount: 1})))
+}
+
 // A counting is a storage that counts what it is asked to write.
 type counting struct {
 	*Memory
@@ -181,6 +194,15 @@ func (p *phone) count() *counting {
 	storage := &counting{Memory: p.memory.Clone()}
 	p.memory, p.Device = storage.Memory, fixture.Must(Open(storage, p.config()))
 	return storage
+}
+
+func TestADeviceWritesNothingToAStorageThatItHasLeft(t *testing.T) {
+	c, payer, _ := newPair(t)
+	storage := payer.count()
+	c.Pass(time.Hour)
+	var left counting
+	require.NoError(t, payer.Leave(new(Memory), func([]byte) error { left = *storage; return nil }))
+	require.Equal(t, left.appends+left.replaces, storage.appends+storage.replaces)
 }
 
 func TestADeviceThatIsOnlyLookedAtWritesOnceAMinute(t *testing.T) {

@@ -120,7 +120,7 @@ func (d *Device) followTable() {
 	}
 	d.recorded = 0
 	d.noteReach()
-	_ = d.save()
+	_ = d.flush()
 }
 
 // noteReach notes how far the table has got. One that an upgrade is still filling counts for nothing.

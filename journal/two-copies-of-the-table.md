@@ -44,6 +44,8 @@ The log's note comes after the commit, and the operation succeeds even if the no
     go test ./device/folder -run '^$' -bench MakingACopyAgain
 
 On an idle machine, a bill and its receipt took 5.2, 5.1 and 4.8 ms at ed8c73ae, against 4.7, 4.5 and 4.6 ms with the second release, in alternating runs. On four busy cores they took 15 and 22 ms, against 12 and 15. An unsettled sale took 2.2 KB, against 2.1 KB.
-A browser's table takes twice the room that it did, and its time was not measured. Making a copy again took 0.11 s for 10 MB, and 1.1 s for 100 MB.
+The marks add two syncs of the log to such a sale. On a busy machine it took 17.6, 12.8 and 13.1 ms with them, against 12.2, 13.2 and 13.3 ms at b16f41dc, and still 2.2 KB.
+A browser's table takes twice the room that it did. In one run of each, the store's contract took 8.6, 13.7 and 14.6 s in Chromium, Firefox and WebKit, against 6.9, 12.7 and 13.1 s with the second release. It took 11, 22 and 23 s until both copies of a page were read in one transaction.
+Making a copy again took 0.11 s for 10 MB, and 1.1 s for 100 MB.
 
 Each commit also rewrites the index and the file's directory, which take about one byte for each thousand in the table.

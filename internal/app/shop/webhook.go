@@ -76,8 +76,8 @@ func (s *Service) deliver(ctx context.Context) {
 	queues, taken, inHand := map[string][]member.Event{}, make(chan member.Event, mostInHand), 0
 	start := func(e member.Event) {
 		posting.Go(func() {
-			if s.Webhook.insist(ctx, e) { // The next waits until this is noted, or a restart could send them out of order.
-				s.turns.later(func(a member.Account) { _ = a.Delivered(e) }, func() { taken <- e }) // at worst it is sent again
+			if s.Webhook.insist(ctx, e) && s.noteDelivered(ctx, e) {
+				taken <- e
 			}
 		})
 	}
@@ -107,6 +107,27 @@ func (s *Service) deliver(ctx context.Context) {
 			more = true
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// noteDelivered tries until it succeeds or ctx ends. A bill's next event waits for it, or a restart could send them out of order.
+func (s *Service) noteDelivered(ctx context.Context, e member.Event) (noted bool) {
+	for pause := firstRetry; ; pause = min(2*pause, longestRetry) {
+		var err error
+		outcome := make(chan error, 1)
+		s.turns.later(func(a member.Account) { err = a.Delivered(e) }, func() { outcome <- err })
+		select {
+		case <-ctx.Done():
+			return false
+		case failure := <-outcome:
+			if failure == nil {
+				return true
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
 		}
 	}
 }
