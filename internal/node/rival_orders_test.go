@@ -12,6 +12,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/node"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -33,6 +34,15 @@ func tellStanceOnCue(config *node.Config) {
 		}
 		return message, 0
 	}
+}
+
+const secretive = "tells its peers neither its stance nor its news"
+
+func keepStanceAndNews(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+	if topic == recovery.TopicStance || topic == catchup.TopicNews && len(message) > 16 {
+		return nil, 0
+	}
+	return message, 0
 }
 
 func startChoosy(t *testing.T) *committee {
@@ -128,6 +138,34 @@ func TestLong_AHandoverThatOnlyALiarHoldsIsNeverRivalled(t *testing.T) {
 	c.carryOut(third)
 	c.awaitEpoch(1, 0, 1, 2)
 	require.True(t, c.newestRoster().BegunBy(first))
+	c.judge()
+}
+
+// Nodes 1 and 2 sign the first order's handover, and node 0 is bound by a rival. Node 3 completes the handover, and shows it
+// only to the steward, whose submission must not end there (bug 2074).
+func TestLong_AHandoverThatALiarShowsOnlyToTheStewardReachesTheOtherNodes(t *testing.T) {
+	c := startCommittee(t, 4, map[int]string{0: choosy, 1: choosy, 2: choosy, 3: secretive})
+	m := c.enrol()
+	c.heardBy("none", "none", "none")
+	c.freeze(0, 1, 2, 3)
+	first := c.draft(keepingAll)
+	for i := range 3 {
+		c.tells(i, first, endorsed)
+	}
+	c.heardBy("12", "2", "1")
+	c.await("nodes 1 and 2 to sign", func() bool { return c.logged(1, signing) && c.logged(2, signing) })
+	c.tells(0, c.rival(first, outrank), endorsed)
+	c.heardBy("12", "", "")
+	c.await("node 3 to complete the handover", func() bool { return c.health(3).Epoch == 1 })
+	for i := range 3 {
+		require.Zero(t, c.health(i).Epoch)
+	}
+
+	c.carryOut(first)
+	require.True(t, slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool { return c.health(i).Epoch == 1 }), "only the liar has begun the epoch")
+	c.Nodes[3].Kill()
+	c.awaitEpoch(1, 0, 1, 2)
+	require.NoError(t, m.sync(c.ctx))
 	c.judge()
 }
 

@@ -86,10 +86,32 @@ func (w *world) recover(r *rand.Rand) {
 		}
 		w.done["recoveries"]++
 		unnamed := func(m *machine) bool { return !slices.Contains(drafts[won].named, m.process) }
-		if !w.tooManySitOut() || !slices.ContainsFunc(w.honestMembers(), unnamed) {
+		if !w.tooManySitOut() {
+			return
+		} else if !slices.ContainsFunc(w.honestMembers(), unnamed) {
+			w.finishSubmitting(drafts[won].Order)
 			return
 		}
 		w.done["second recoveries"]++
+	}
+}
+
+// finishSubmitting lets `order submit` run to its end, as the runbook does. signRecovery cuts it off once any node has the
+// handover, even a liar, so that the nodes must finish alone. They cannot if one is bound by a rival of a higher rank.
+func (w *world) finishSubmitting(won *protocol.Order) {
+	roster := w.judge.roster
+	bound := func(m *machine) bool {
+		health := m.health()
+		if health.Frozen == nil || health.Frozen.Promised == nil || health.Epoch >= roster.Epoch() {
+			return false
+		}
+		promised := must(protocol.DecodeCommand(roster.Ledger, health.Frozen.Promised)).Order
+		return promised.CompareRank(won) > 0 && !roster.BegunBy(promised)
+	}
+	if slices.ContainsFunc(w.honestMembers(), bound) {
+		_, err := steward.SubmitRecovery(w.ctx, transport{w}, roster, won)
+		w.log.Info("SUBMIT TO THE END", "error", err)
+		w.done["handovers brought by the stewards"]++
 	}
 }
 

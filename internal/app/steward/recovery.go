@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
@@ -154,19 +155,28 @@ func PlanRecovery(ctx context.Context, transport client.Transport, roster *proto
 // showHandover gives the last handover's certificate to the frozen nodes that have its block, and still wait for that.
 func (a Archives) showHandover(ctx context.Context, transport client.Transport) {
 	epoch := a.Roster.Epoch()
-	isLast := func(b protocol.Base) bool { return b.Outcome == a.Roster.EpochID(epoch) }
-	outgoing := askEach(ctx, a.outgoing(), func(ctx context.Context, node protocol.Node) report {
-		r := report{node: node}
-		status, _ := transport.Status(ctx, node, epoch)
-		_ = json.Unmarshal([]byte(status.Health), &r) // A node that fails is not frozen.
-		return r
+	outgoing := askEach(ctx, a.outgoing(), func(ctx context.Context, node protocol.Node) report { return askForReport(ctx, transport, node, epoch) })
+	askEach(ctx, append(outgoing, a.reports...), func(ctx context.Context, r report) error {
+		return r.giveHandover(ctx, transport, a.Roster) // The next survey shows whether it helped.
 	})
-	askEach(ctx, append(outgoing, a.reports...), func(ctx context.Context, r report) (err error) {
-		if r.Epoch < epoch && r.Frozen != nil && slices.ContainsFunc(r.Frozen.Bases, isLast) {
-			_, err = transport.Submit(ctx, r.node, a.Roster.HandoversSince(epoch - 1)[0].Evidence(a.Roster.Ledger), epoch)
-		}
-		return err // The next survey shows whether it helped.
-	})
+}
+
+// askForReport asks one node. If it fails, it is taken to be in epoch 0, and not frozen.
+func askForReport(ctx context.Context, transport client.Transport, node protocol.Node, epoch uint32) report {
+	r := report{node: node}
+	status, _ := transport.Status(ctx, node, epoch)
+	_ = json.Unmarshal([]byte(status.Health), &r)
+	return r
+}
+
+// giveHandover gives a node the certificate of the roster's last handover, if it is frozen and waits for that.
+func (r report) giveHandover(ctx context.Context, transport client.Transport, roster *protocol.Roster) (err error) {
+	epoch := roster.Epoch()
+	isLast := func(b protocol.Base) bool { return b.Outcome == roster.EpochID(epoch) }
+	if r.Epoch < epoch && r.Frozen != nil && slices.ContainsFunc(r.Frozen.Bases, isLast) {
+		_, err = transport.Submit(ctx, r.node, roster.HandoversSince(epoch - 1)[0].Evidence(roster.Ledger), epoch)
+	}
+	return err
 }
 
 // outgoing returns the nodes that left at the last handover, if they may alone have its block.
@@ -274,8 +284,8 @@ func (g byReason) String() string {
 	return strings.Join(parts, "; ")
 }
 
-// SubmitRecovery gives an order to recover to every node until it has begun the next epoch, and returns the roster
-// from then. The nodes finish by themselves once one of them has endorsed it.
+// SubmitRecovery gives an order to recover to every node until it has begun the next epoch at an honest one, and returns
+// the roster from then. Unless it has a rival, the nodes finish by themselves once one of them has endorsed it.
 func SubmitRecovery(ctx context.Context, transport client.Transport, roster *protocol.Roster, order *protocol.Order) (*protocol.Roster, error) {
 	if order.Action.Plan == nil {
 		return roster, protocol.Errorf(protocol.Superseded, "an earlier version drafted this order to recover; have the nodes frozen, and draft it again")
@@ -308,13 +318,42 @@ func SubmitRecovery(ctx context.Context, transport client.Transport, roster *pro
 	if roster.Outlived(order) {
 		return roster, StaleOrder(roster, order)
 	} else if roster.Epoch() >= next.Epoch {
-		return roster, nil
+		return roster, spreadHandover(ctx, transport, roster)
 	}
 	var said byReason
 	for _, node := range next.Nodes {
 		said.add(node, cmp.Or(answers[node.Key], "no answer"))
 	}
 	return roster, protocol.Errorf(protocol.Unavailable, "the recovery has not finished. %s. Have every node frozen, and draft the order again, --without any that does not endorse it", said)
+}
+
+// spreadHandover waits until more than f of the nodes that ended the last epoch have its handover, and gives it to those
+// that wait for it. Liars may have completed it by themselves. The other nodes hear of it from any honest one.
+func spreadHandover(ctx context.Context, transport client.Transport, roster *protocol.Roster) error {
+	epoch := roster.Epoch()
+	committee := roster.CommitteeOf(epoch - 1)
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	var holders atomic.Int64
+	var askers sync.WaitGroup
+	for _, node := range committee.Nodes {
+		askers.Go(func() {
+			for has := false; !has && ctx.Err() == nil; throttle.Sleep(ctx, askEvery) {
+				briefly, cancel := context.WithTimeout(ctx, askPatience)
+				r := askForReport(briefly, transport, node, epoch)
+				_ = r.giveHandover(briefly, transport, roster) // Its next report shows whether that helped.
+				cancel()
+				if has = r.Epoch >= epoch; has && int(holders.Add(1)) > committee.F() {
+					enough()
+				}
+			}
+		})
+	}
+	if askers.Wait(); int(holders.Load()) > committee.F() {
+		return nil
+	}
+	return protocol.Errorf(protocol.Unavailable, "the order has been carried out, but only %d of the nodes could be seen to know that; "+
+		"see that the others are running and in reach, and submit it again", holders.Load())
 }
 
 // StaleOrder is the refusal of an order to recover that a roster has outlived.
