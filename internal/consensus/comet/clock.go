@@ -29,11 +29,12 @@ type clock struct {
 	quorum int
 	began  time.Time // the times below are as of then, so that only elapsed time is added to them
 
-	mu    sync.Mutex
-	chain time.Time
-	voted precommit // the first for the latest block
-	own   time.Time // the wall clock, when it was last read
-	peers map[peer.ID]reading
+	mu     sync.Mutex
+	chain  time.Time
+	shared time.Time // what a quorum's clocks last reached, while they were not behind the chain
+	voted  precommit // the first for the latest block
+	own    time.Time // the wall clock, when it was last read
+	peers  map[peer.ID]reading
 }
 
 // A precommit is when this node voted for a block, as slowed gave it.
@@ -119,15 +120,27 @@ func (c *clock) after(block time.Time) time.Time {
 	}
 	c.chain = later(c.chain, block.Add(time.Millisecond-elapsed))
 	if len(all) >= c.quorum {
-		reached := len(all) - c.quorum
-		// A clock that is well behind the chain itself is wrong, unless a quorum's have been. If just a quorum is up, it
-		// would keep every block stale, so one such clock is passed over.
-		if c.quorum > 1 && c.chain.Add(elapsed).Sub(all[reached]) > staleSlack {
-			reached++
-		}
-		return later(capped(own, all[reached]), c.chain.Add(elapsed))
+		return later(c.reached(own, all, c.chain.Add(elapsed)), c.chain.Add(elapsed))
 	}
 	return c.chain.Add(elapsed)
+}
+
+// reached is as much of this node's time as a quorum's clocks bear out. The lock is held.
+//
+// A clock that is well behind the chain itself is wrong, unless a quorum's have been. If just a quorum is up, it would
+// keep every block stale, so one such clock is passed over. Up to f are, but then only to count the time that has really
+// elapsed since a quorum agreed, or f+1 clocks could move a chain that is ahead as far as they liked.
+func (c *clock) reached(own time.Time, all []time.Time, chain time.Time) time.Time {
+	isBehind := func(t time.Time) bool { return chain.Sub(t) > staleSlack }
+	quorum, elapsed := all[len(all)-c.quorum:], time.Since(c.began)
+	slowest := quorum[0]
+	if c.quorum > 1 && isBehind(slowest) {
+		slowest = quorum[1]
+	}
+	if !isBehind(slowest) {
+		c.shared = capped(own, slowest).Add(-elapsed)
+	}
+	return earlier(c.shared.Add(elapsed), capped(own, quorum[c.quorum/2]))
 }
 
 // fallIn gives up this node's reckoning of a chain that is ahead of its clock, if the votes that dated a block were well
@@ -169,6 +182,13 @@ func (c *clock) skew() time.Duration {
 
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
 		return a
 	}
 	return b
