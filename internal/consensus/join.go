@@ -79,7 +79,7 @@ func (r *run) hasForgotten(record *signer.Record) bool {
 }
 
 // askAll asks all peers until 2f have reported, and one has shown the block wanted (0 for none) if it is vital. It then
-// waits a little for the rest that are in reach: only they may hold a vote that an old disk has forgotten.
+// goes on asking the rest for a little, even if their calls fail: only they may hold a vote that an old disk has forgotten.
 // It also returns the time within which f+1 of them, and so an honest one, answered.
 func (r *run) askAll(ctx context.Context, wanted int64, vital bool) (shown comet.Findings, call time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -88,19 +88,19 @@ func (r *run) askAll(ctx context.Context, wanted int64, vital bool) (shown comet
 	defer cancel()
 
 	type answer struct {
-		from          int
-		took          time.Duration
-		*comet.Report // nil if the call failed
+		from int
+		took time.Duration
+		*comet.Report
 	}
 	answers := make(chan answer)
 	for i, id := range r.peers() {
 		asking.Go(func() {
 			for ; ctx.Err() == nil; wake.Sleep(ctx, askAgainAfter) {
-				began := time.Now()
-				reply := r.ask(ctx, id, wanted)
-				select {
-				case answers <- answer{i, time.Since(began), reply}:
-				case <-ctx.Done():
+				if reply, took := r.ask(ctx, id, wanted); reply != nil {
+					select {
+					case answers <- answer{i, took, reply}:
+					case <-ctx.Done():
+					}
 				}
 			}
 		})
@@ -111,10 +111,8 @@ func (r *run) askAll(ctx context.Context, wanted int64, vital bool) (shown comet
 	}
 	heard := map[int]time.Duration{}
 	hear := func(a answer) {
-		if a.Report != nil {
-			heard[a.from] = min(a.took, cmp.Or(heard[a.from], a.took))
-			r.witness.Check(a.Report, wanted, &shown)
-		}
+		heard[a.from] = min(a.took, cmp.Or(heard[a.from], a.took))
+		r.witness.Check(a.Report, wanted, &shown)
 	}
 	for len(heard) < needed || vital && shown.Start == nil {
 		select {
@@ -128,11 +126,10 @@ func (r *run) askAll(ctx context.Context, wanted int64, vital bool) (shown comet
 		call = slices.Sorted(maps.Values(heard))[f]
 	}
 	giveUp := time.After(stragglerPatience + 2*call)
-	for tried := maps.Clone(heard); needed > 0 && len(tried) < len(r.peers()); {
+	for needed > 0 && len(heard) < len(r.peers()) {
 		select {
 		case a := <-answers:
 			hear(a)
-			tried[a.from] = a.took
 		case <-giveUp:
 			return shown, call, nil
 		case <-ctx.Done():

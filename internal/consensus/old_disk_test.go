@@ -2,6 +2,7 @@ package consensus_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,19 +16,32 @@ import (
 
 func TestLong_ANodeOnAnOldDiskHearsEveryPeerInReachBeforeItVotes(t *testing.T) {
 	t.Parallel()
-	comeBackOnAnOldDisk(t, true)
+	comeBackOnAnOldDisk(t, func(_ peer.ID, reply []byte) ([]byte, time.Duration) { return reply, 500 * time.Millisecond })
+}
+
+func TestLong_ANodeOnAnOldDiskAsksAWitnessAgainWhoseFirstCallFailed(t *testing.T) {
+	t.Parallel()
+	var called sync.Map
+	comeBackOnAnOldDisk(t, func(witness peer.ID, reply []byte) ([]byte, time.Duration) {
+		if _, isReport := comet.DecodeReport(reply[min(len(reply), 1):]); isReport {
+			if _, again := called.LoadOrStore(witness, true); !again {
+				return []byte{}, 0 // The caller closes its link, as after a reset.
+			}
+		}
+		return reply, 500 * time.Millisecond
+	})
 }
 
 func TestLong_ANodeOnAnOldDiskDoesNotVoteTwiceThoughOnlyLiarsInReachSawItsVotes(t *testing.T) {
 	if knownbug.Shown(t, 140, "signed two different votes|two different blocks were delivered") {
 		return
 	}
-	comeBackOnAnOldDisk(t, false)
+	comeBackOnAnOldDisk(t, func(peer.ID, []byte) ([]byte, time.Duration) { return nil, 0 })
 }
 
-// A node comes back from a snapshot. Two honest peers hold the votes that it has forgotten. If they are in its reach, the
-// two liars and two peers that were away still answer half a second sooner.
-func comeBackOnAnOldDisk(t *testing.T, inReach bool) {
+// A node comes back from a snapshot. Two honest peers hold the votes that it has forgotten. Two liars and two peers that
+// were away answer it at once, and path says what becomes of the witnesses' messages to it.
+func comeBackOnAnOldDisk(t *testing.T, path func(witness peer.ID, message []byte) ([]byte, time.Duration)) {
 	c := committee.Found(t, 7)
 	saw, missed, old, liars := c.Nodes[:2], c.Nodes[2:4], c.Nodes[4], c.Nodes[5:]
 	forgetful := c.Nodes[4:]
@@ -45,8 +59,8 @@ func comeBackOnAnOldDisk(t *testing.T, inReach bool) {
 
 	for _, n := range saw {
 		n.SetIntercept(func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-			if inReach && to == old.ID() && !committee.IsGossip(topic) {
-				return message, 500 * time.Millisecond
+			if to == old.ID() && !committee.IsGossip(topic) {
+				return path(n.ID(), message)
 			}
 			return nil, 0
 		})

@@ -51,7 +51,7 @@ func (m *Mesh) hasSeenAt(address netip.Addr) bool {
 func (m *Mesh) answer(conn *door.Conn) {
 	defer conn.Close()
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(m.ctx, maxTrip+maxSilence)
+	ctx, cancel := context.WithTimeout(m.ctx, MaxTrip+maxSilence)
 	defer cancel()
 	conn.ExpectGreeting()
 	secure := tls.Server(conn, m.tls)

@@ -86,6 +86,7 @@ type Mesh struct {
 
 	committee atomic.Pointer[[]ID] // nil stands for all the peers
 	linger    atomic.Int64         // see SetLinger
+	paths     sync.Map             // by address; see TripTo
 
 	mu        sync.Mutex
 	addresses map[ID]string
@@ -388,15 +389,13 @@ func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn
 	config.Certificates = m.tls.Certificates
 	config.DynamicRecordSizingDisabled = true
 	began := time.Now()
-	dialling, cancel := context.WithTimeout(ctx, maxTrip)
-	defer cancel()
-	raw, err := m.config.Network.Dial(dialling, address)
+	raw, err := m.dialSocket(ctx, address)
 	if err != nil {
 		return nil, 0, err
 	}
 	// A frozen peer's kernel still answers at once, so the handshake has longer only on a path that has proved slow.
 	connected := time.Now()
-	ctx, cancel = context.WithTimeout(ctx, connected.Sub(began)+maxSilence)
+	ctx, cancel := context.WithTimeout(ctx, connected.Sub(began)+maxSilence)
 	defer cancel()
 	conn := tls.Client(raw, config)
 	if err = conn.HandshakeContext(ctx); err == nil {
@@ -406,6 +405,7 @@ func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn
 		raw.Close()
 		return nil, 0, err
 	}
+	m.paths.Store(address, max(connected.Sub(began), time.Since(connected))) // A proxy answers a dial at once.
 	return conn, time.Since(connected), nil
 }
 

@@ -96,18 +96,46 @@ func TestLinksLastOnAPathThatHasBecomeSlowAndStillEndWhenItIsCut(t *testing.T) {
 	}
 }
 
-func TestALinkOpensOverAPathOfSixSecondsEachWay(t *testing.T) {
+func TestALinkOpensOverAPathOfSixSecondsEachWay(t *testing.T) { linkOpens(t, 6*time.Second) }
+
+func TestALinkOpensOverAPathOfElevenSecondsEachWay(t *testing.T) {
 	if knownbug.Shown(t, 972, "no link opened") {
 		return
 	}
+	linkOpens(t, 11*time.Second)
+}
+
+func linkOpens(t *testing.T, oneWay time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		a, b, _ := overALongCable(t, 6*time.Second)
+		a, b, _ := overALongCable(t, oneWay)
 		for range 20 {
 			if echo(t, a, b, []byte{1}) == nil {
 				return
 			}
 		}
 		t.Fatal("no link opened")
+	})
+}
+
+func TestADialWaitsLongerOnlyWhileItsAddressIsKnownToBeSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const never, slow = time.Hour, 16 * time.Second
+		a, b, c := overALongCable(t, 0)
+		for i, dial := range []struct{ trip, takes time.Duration }{
+			{never, usualDial}, {never, usualDial},
+			{slow, usualDial}, {slow, slow}, {never, MaxTrip}, {never, usualDial},
+			{slow, usualDial}, {time.Second, time.Second}, {never, usualDial},
+		} {
+			c.oneWay.Store(int64(dial.trip / 2))
+			began := time.Now()
+			conn, err := a.dialSocket(t.Context(), b.Address())
+			if err == nil {
+				conn.Close()
+			}
+			require.Equal(t, dial.takes, time.Since(began), "dial %d", i)
+			require.Equal(t, dial.takes == dial.trip, err == nil, "dial %d", i)
+			time.Sleep(time.Minute)
+		}
 	})
 }
 

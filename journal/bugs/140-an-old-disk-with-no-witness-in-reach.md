@@ -16,6 +16,10 @@ There A must vote, since five honest nodes that reach each other must confirm. S
 | Sit out the heights in flight at every start | The same halt; and after a power cut of all seven, for good. |
 | A counter that cannot be put back, as in a TPM | It would tell the two histories apart, but a virtual machine's snapshot puts that back too. |
 
+**What is fixed.** That argument does not cover a witness that is in reach. A starting node used to count a peer as tried after one failed call, so one reset connection hid a witness.
+It now asks every peer again and again until that peer has reported, or its patience has ended: two seconds after the first 2f reports, and longer on a slow network. `TestLong_ANodeOnAnOldDiskAsksAWitnessAgainWhoseFirstCallFailed` shows it.
+The cost is that, while any node is down, each start and each handover takes those two seconds more. A node that was cut off, and not merely stopped, always cost them.
+
 **What an operator can do.** Start a node from a snapshot only while all its peers are ready, and in its reach. One that is itself starting shows it nothing.
 
 **Test.** `TestLong_ANodeOnAnOldDiskDoesNotVoteTwiceThoughOnlyLiarsInReachSawItsVotes` in `internal/consensus`, which is expected to fail.

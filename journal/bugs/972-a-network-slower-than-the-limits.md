@@ -2,15 +2,14 @@ Status: open
 
 Found by: the model that wrote the fix of 970.
 
-# 972: nothing is confirmed where every message takes five seconds
+# 972: nothing is confirmed on a very slow network
 
 **How it showed.** This is what remains of [970](970-links-drop-on-a-slow-network.md). With five honest nodes whose messages were all 5 s late, on virtual time, no batch of orders was confirmed in eight minutes. At 4.5 s all ten were.
 
 **Cause.** A dial has 10 s, so no link opens. Other waits are fixed too. By reading, fetching a missed bundle has 10 s, and needs three round trips on a new link.
 
 A change of committee was refused from about 1.7 s, which is [940](940-a-change-refused-on-a-slow-network.md). Its limits now grow with the round trip to a quorum, and changes finished at up to 4.5 s.
-They do not grow for a few slow nodes among quick ones, since liars could then put off every refusal until the steward had gone. So a new node that alone is 2 s away is still said not to answer, and the present committee carries on.
-By reading, so is a present node that is as far, if the change needs it.
+They did not grow for a few slow nodes among quick ones, so a new node that alone was 2 s away was said not to answer.
 
 **What was tried.** A dial was given 60 s. All ten batches were then confirmed at 5 s, the slowest in 162 s, but none at 6 s or at 10 s.
 It was not kept: it gained under a second, and a peer's other address would be tried only after a minute.
@@ -33,7 +32,18 @@ This was not kept either. The same wait is what each silent proposer can cost, a
 Some limit must remain. Commands are judged by a time that is at most a minute old ([910](910-a-time-over-a-minute-old.md)), and that time comes from the votes of the height before.
 At 10 s, commands were already judged by times 59 s old, and a longer wait changed nothing. We have not shown that the limit must be as low as 5 s.
 
-**Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay` and `TestANewNodeThatAloneIsTwoSecondsAwayIsCleared`, which are expected to fail.
+**What is fixed.** Five nodes of seven now confirm with every message 8 s late. [A later reading](../limits-read-again.md) found that the wait for a proposal had since come to follow the measured round trip, so `maxBackoff` could stay.
 
-**A partial fix was built, and undone.** Commit 0ba965bd has it. A dial waited longer for an address that had proved slow, a bundle's fetch followed the round trip, and a starting node waited 75 s for a report in place of 45. Five of seven simulated nodes then confirmed at 8 s each way.
-But a starting node whose calls were lost also took 75 s to ask again, which failed `TestLong_ANodeBeyondItsPeersBlockLogsIsToldToUseTheArchive`. The next try should ask again while the earlier call goes on waiting.
+- A link still gives up its dial after 10 s, but the attempt goes on for 20 s. If it is answered, the next link to that address waits that long. A longer wait for every dial would have put off a peer's other address, and the end of each partition.
+- A call for a report waits 75 s, and not 45. After each 25 s, another is made beside it. A first try had only the longer wait, and was undone: a node whose calls were lost took 75 s to ask again, which failed `TestLong_ANodeBeyondItsPeersBlockLogsIsToldToUseTheArchive`.
+- The fetch of a missed bundle has three round trips to a quorum more than its 10 s, and the small calls of catching up can grow to 65 s.
+- The limits of a change of committee follow the round trip to any node that the change cannot do without. Such a node could make the change fail anyway. One that alone is over 5 s away is cleared only at the second try.
+
+**What is open.** Beyond 10 s each way no link opens, and from about 9 s nothing is confirmed. We have shown only that some limit must remain, at 25 to 30 s. At 8 s a confirmation outlasts a node's longest wait of a minute, so the caller must ask again, and nodes report a lost quorum between blocks.
+
+**Cost.** No format changed. A dial to a silent address keeps its socket for 20 s and not 10. A stranger can hold a place for a handshake for 25 s and not 15, until the door is full.
+A liar that a change needs, as a change of rules needs every node, can put its refusal off for about three minutes.
+
+**Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay`, `TestADialWaitsLongerOnlyWhileItsAddressIsKnownToBeSlow`, `TestAStartingNodeGetsAReportOverASlowPath`, `TestAStartingNodeAsksAgainWhileItsFirstCallStillWaits`, `TestPeersThatAreEightSecondsAwayAreHeardAboutADamagedBlock`,
+`TestANewNodeThatAloneIsFarAwayIsCleared`, `TestANewNodeThatAloneIsEightSecondsAwayIsClearedAtTheSecondTry` and `TestLong_ABareQuorumConfirmsThoughEveryMessageTakesEightSeconds`.
+`TestALinkOpensOverAPathOfElevenSecondsEachWay` is expected to fail.

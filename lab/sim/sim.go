@@ -80,10 +80,17 @@ type world struct {
 	lacks      func(string)   // see Run
 }
 
+// A Course lists the steps of a run.
+type Course func(*world) []func()
+
+func (w *world) everyFault() []func() {
+	return []func(){w.enrol, w.suffer, w.requireProgress, w.starveANode, w.spinRounds, w.rebuildANode, w.interruptASnapshot, w.audit}
+}
+
 // Run simulates one seed in an empty folder, and returns the first promise that was broken.
 // It must be called in a synctest bubble, and only once in a process. It tells lacks, early on, of each
 // circumstance that the seed has not drawn.
-func Run(seed uint64, dir string, out io.Writer, lacks func(circumstance string)) (done map[string]int, err error) {
+func Run(seed uint64, steps Course, dir string, out io.Writer, lacks func(circumstance string)) (done map[string]int, err error) {
 	w := &world{
 		seed: seed, dir: dir, out: out, began: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), done: map[string]int{},
 		plots: rand.New(rand.NewPCG(seed, 1)), drives: &drives{FS: disk.OS}, steward: fixture.Key("steward"), seal: protocol.NewSealSecret(), lacks: lacks,
@@ -92,7 +99,7 @@ func Run(seed uint64, dir string, out io.Writer, lacks func(circumstance string)
 	disk.OS, w.log = w.drives, w.logger("")
 	w.found()
 	go w.watchBounds()
-	for _, step := range []func(){w.enrol, w.suffer, w.requireProgress, w.starveANode, w.spinRounds, w.rebuildANode, w.interruptASnapshot, w.audit} {
+	for _, step := range steps(w) {
 		if step(); w.ctx.Err() != nil {
 			w.showHealth()
 			break

@@ -50,9 +50,7 @@ type verdict struct {
 }
 
 func TestLong_ACommitteeStaysSafeAndComesBackWhateverASeedDoesToIt(t *testing.T) {
-	if seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64); err == nil {
-		simulate(t, seed)
-	}
+	simulateIfAsked(t, (*world).everyFault)
 	s := &sweep{t: t, binary: build(t), done: map[string]int{}}
 	runtime.GOMAXPROCS(*jobs + 2) // In the edited runtime, each wait for a process keeps a processor.
 	var group errgroup.Group
@@ -75,15 +73,19 @@ func TestLong_ACommitteeStaysSafeAndComesBackWhateverASeedDoesToIt(t *testing.T)
 	}
 }
 
-// simulate runs one seed and ends the process, whatever goroutines are left.
-func simulate(t *testing.T, seed uint64) {
+// simulateIfAsked runs the seed that this process was started for, if any, and then ends the process, whatever goroutines are left.
+func simulateIfAsked(t *testing.T, steps Course) {
+	seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64)
+	if err != nil {
+		return
+	}
 	cryptotest.SetGlobalRandom(t, seed)
 	cmtrand.Seed(int64(seed))
 	synctest.Test(t, func(*testing.T) {
 		go collectGarbage()
 		var v verdict
 		var err error
-		if v.Done, err = Run(seed, must(os.Getwd()), os.Stdout, passOverIfNeeded); err != nil {
+		if v.Done, err = Run(seed, steps, must(os.Getwd()), os.Stdout, passOverIfNeeded); err != nil {
 			v.Broken = err.Error()
 		}
 		v.deliver()

@@ -107,7 +107,7 @@ func (x *exchange) share(ctx context.Context, names []bundle.Digest, proposer pe
 // fetch asks one peer for bundles. It may outlast the gather that began it, since a bundle that is too late for one
 // round is of use in the next.
 func (x *exchange) fetch(ctx context.Context, from *contact, names []bundle.Digest, proposer peer.ID, fits func() bool, answered wake.Signal) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout+3*x.lanes.tempo.Limits().Trip) // A call on a new link takes three round trips.
 	defer cancel()
 	began, useful := time.Now(), false
 	reply, _ := x.mesh.Call(ctx, from.id, FetchTopic, append(codec.Pack(bundle.EncodeDigests(names)), from.doublings))

@@ -14,7 +14,10 @@ import (
 
 // callTimeout is for a call with a small reply. On a new link that takes three round trips, and giving up closes the link,
 // so each time that it runs out the next call has as long again, up to maxExtensions times.
-const callTimeout, maxExtensions = 5 * time.Second, 7
+const (
+	callTimeout   = 5 * time.Second
+	maxExtensions = int32(3 * peer.MaxTrip / callTimeout)
+)
 
 // Peers asks a node's peers for what it has missed.
 type Peers struct {

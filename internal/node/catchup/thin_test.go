@@ -82,6 +82,19 @@ func TestLong_TheLargestSpanComesOverAThinLine(t *testing.T) {
 	}
 }
 
+func TestPeersThatAreEightSecondsAwayAreHeardAboutADamagedBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members, digest := behindALongLine(t, 1e6, 8*time.Second), protocol.Hash{1}
+		for _, m := range members[1:] {
+			new(Server).serve(m.mesh, TopicDigest, 1, func(context.Context, []uint64) ([][]byte, error) { return [][]byte{digest[:]}, nil })
+		}
+		peers := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") })
+		for began := time.Now(); !slices.Contains(peers.digests(t.Context(), coop.Committee(), 1), digest); {
+			require.Less(t, time.Since(began), 10*time.Minute, "no peer was heard")
+		}
+	})
+}
+
 func TestSilentPeersDoNotLengthenAFetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		members := behindAThinLine(t, 1e6)

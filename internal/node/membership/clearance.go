@@ -68,7 +68,8 @@ func (c *Clearer) WithClearances(ctx context.Context, command *protocol.Verified
 		return nil, err
 	}
 	clearances, err := shared(ctx, c, "gather", &order, func(ctx context.Context) ([]protocol.Clearance, error) {
-		return gatherClearances(ctx, c.roster.Committee(), c.home.PublicKey(), c.prober.quorumTrip, func(ctx context.Context, node protocol.Node) (verdict, bool) {
+		present := c.roster.Committee()
+		return gatherClearances(ctx, present, c.home.PublicKey(), c.prober.tripFor(present, order.Action.Committee), func(ctx context.Context, node protocol.Node) (verdict, bool) {
 			return c.askClearance(ctx, node, &order)
 		})
 	})

@@ -89,6 +89,20 @@ func (p *Prober) quorumTrip() time.Duration {
 	return trips[min(len(trips), present.Quorum())-1]
 }
 
+// tripFor returns the round trip that a change's limits allow for: to a quorum, or to the furthest node without which the
+// change cannot be made. Such a node can put a refusal off, but it could have made the change fail anyway.
+func (p *Prober) tripFor(present, next *protocol.Committee) func() time.Duration {
+	return func() time.Duration {
+		trip := p.quorumTrip()
+		for _, node := range next.Nodes {
+			if !stays(present, node) || needsAll(present, next) {
+				trip = max(trip, p.mesh.TripTo(p.members.dialled(node.Peer)))
+			}
+		}
+		return trip
+	}
+}
+
 // A question is what a node must be ready for.
 type question struct {
 	height uint64
@@ -162,7 +176,7 @@ func (p *Prober) probeAll(ctx context.Context, roster *protocol.Roster, next *pr
 	for _, node := range roster.LackingSecrets(next, p.members.home.BoxSecret()) {
 		found[next.Index(node.Key)] = deniedSecret
 	}
-	return probeEach(ctx, present, next, found, p.quorumTrip, func(ctx context.Context, node protocol.Node) fitness {
+	return probeEach(ctx, present, next, found, p.tripFor(present, next), func(ctx context.Context, node protocol.Node) fitness {
 		return p.probe(ctx, node, height, next.Rules, !stays(present, node))
 	})
 }
@@ -212,6 +226,10 @@ func stays(present *protocol.Committee, node protocol.Node) bool {
 	return i >= 0 && present.Nodes[i].Peer == node.Peer && present.Nodes[i].API == node.API && present.Nodes[i].BoxKey == node.BoxKey
 }
 
+func needsAll(present, next *protocol.Committee) bool {
+	return next.F() < present.F() || next.Rules > present.Rules
+}
+
 // judge applies the rule of probeAll to what has been found of each node.
 func judge(present, next *protocol.Committee, found []fitness) error {
 	var needed, spared []int
@@ -224,7 +242,7 @@ func judge(present, next *protocol.Committee, found []fitness) error {
 			needed = append(needed, i)
 		}
 	}
-	if len(spared) > next.F() || next.F() < present.F() || next.Rules > present.Rules {
+	if len(spared) > next.F() || needsAll(present, next) {
 		needed = append(needed, spared...)
 	}
 	if len(needed) == 0 {
@@ -242,9 +260,9 @@ func judge(present, next *protocol.Committee, found []fitness) error {
 // CheckRunning says why a recovery must not end with a change of committee that was cleared some time ago, or
 // returns nil. Every new node must answer, and all but f of the whole. While the ledger is stopped, none has caught up.
 func (p *Prober) CheckRunning(ctx context.Context, next *protocol.Committee) error {
-	ctx, cancel := withTimeout(ctx, probeTimeout, p.quorumTrip)
-	defer cancel()
 	present, found := p.members.Roster().Committee(), make([]fitness, len(next.Nodes))
+	ctx, cancel := withTimeout(ctx, probeTimeout, p.tripFor(present, next))
+	defer cancel()
 	var probes sync.WaitGroup
 	for i, node := range next.Nodes {
 		probes.Go(func() { found[i] = p.probe(ctx, node, 0, next.Rules, !stays(present, node)) })

@@ -13,7 +13,6 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/internal/testkit/slownet"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -70,7 +69,7 @@ func newFarChange(t *testing.T, oneWay func(from, to int) time.Duration) *farCha
 // probe has one node probe the next committee.
 func (c *farChange) probe(ctx context.Context, from int) error {
 	p := c.probers[from]
-	return probeEach(ctx, c.present, c.next, make([]fitness, 7), p.quorumTrip, func(ctx context.Context, node protocol.Node) fitness {
+	return probeEach(ctx, c.present, c.next, make([]fitness, 7), p.tripFor(c.present, c.next), func(ctx context.Context, node protocol.Node) fitness {
 		if peer.ID(node.Key) == p.mesh.Self() {
 			return fit
 		}
@@ -81,7 +80,7 @@ func (c *farChange) probe(ctx context.Context, from int) error {
 // gather has node 0 gather clearances, each over a new link.
 func (c *farChange) gather(ctx context.Context) error {
 	p, self := c.probers[0], c.present.Nodes[0].Key
-	_, err := gatherClearances(ctx, c.present, self, p.quorumTrip, func(ctx context.Context, node protocol.Node) (v verdict, reached bool) {
+	_, err := gatherClearances(ctx, c.present, self, p.tripFor(c.present, c.next), func(ctx context.Context, node protocol.Node) (v verdict, reached bool) {
 		if v.from = node; node.Key == self {
 			v.refusal = c.probe(ctx, 0)
 		} else if reply, err := p.mesh.CallAt(ctx, peer.ID(node.Key), node.Peer, TopicClearance, []byte{0}); len(reply) == 0 {
@@ -133,19 +132,29 @@ func TestLiarsWhoShakeHandsSlowlyDoNotPutOffTheRefusalOfAChange(t *testing.T) {
 	})
 }
 
-func TestANewNodeThatAloneIsTwoSecondsAwayIsCleared(t *testing.T) {
-	if knownbug.Shown(t, 972, "does not answer at") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		c := newFarChange(t, func(_, to int) time.Duration {
-			if to == 7 {
-				return 2 * time.Second
-			}
-			return 100 * time.Millisecond
+func TestANewNodeThatAloneIsFarAwayIsCleared(t *testing.T) {
+	for _, oneWay := range []time.Duration{2 * time.Second, 4500 * time.Millisecond} {
+		t.Run(oneWay.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { require.NoError(t, withFarNewcomer(t, oneWay).gather(t.Context())) })
 		})
-		if err := c.gather(t.Context()); err != nil {
-			t.Fatal(err)
+	}
+}
+
+// Until its first dial is answered, its address looks like a mistyped one.
+func TestANewNodeThatAloneIsEightSecondsAwayIsClearedAtTheSecondTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := withFarNewcomer(t, 8*time.Second)
+		require.ErrorContains(t, c.gather(t.Context()), "submit the order again")
+		time.Sleep(peer.MaxTrip)
+		require.NoError(t, c.gather(t.Context()))
+	})
+}
+
+func withFarNewcomer(t *testing.T, oneWay time.Duration) *farChange {
+	return newFarChange(t, func(_, to int) time.Duration {
+		if to == 7 {
+			return oneWay
 		}
+		return 100 * time.Millisecond
 	})
 }
