@@ -132,6 +132,9 @@ func audit(ctx context.Context, folder *home.Home, charter string, scope store.S
 	if errors.Is(err, store.ErrBadOpening) {
 		advice = "move that file away, and an audit starts from an earlier one"
 	}
+	if errors.Is(err, store.ErrUnfinished) {
+		advice = "run that command again"
+	}
 	r.Error = &protocol.Error{Code: auditFailed, Message: fmt.Sprintf("%v; %s", err, advice)}
 	return r, r.Error
 }

@@ -298,3 +298,27 @@ func TestABackupWhoseNextRunStoppedInMidWriteCanBeRestored(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, saved.Height, restored.(copied).Height)
 }
+
+func TestACopyThatWasNeverFinishedFailsItsAudit(t *testing.T) {
+	node, handOver := nodeWithHandovers(t)
+	handOver()
+	handOver()
+	last := func(size int) int { return size - 1 }
+	flipNewestVolume(t, node.Dir, last)
+	auditOf := func(dir string) error {
+		_, err := audit(t.Context(), home.At(dir), "", store.Scope{})
+		return err
+	}
+	backup, restored := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "restored")
+	for _, dir := range []string{backup, backup, restored} {
+		_, err := copyFolder(t.Context(), node.Dir, dir, false, dir == restored)
+		require.ErrorIs(t, err, disk.ErrDamaged)
+		require.ErrorContains(t, auditOf(dir), "never finished")
+	}
+
+	flipNewestVolume(t, node.Dir, last)
+	fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
+	require.NoError(t, auditOf(backup))
+	require.NoError(t, fixture.Must(store.Open(home.At(restored).StoreDir(), store.Options{})).Close())
+	require.NoError(t, auditOf(restored), "a node has made the folder its own")
+}

@@ -74,7 +74,7 @@ func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Ro
 	if a.Days != (protocol.Days{}) {
 		err := a.replay(ctx, verifiers)
 		if a.Days.Until == 0 || a.Time < a.Days.Until { // It has come to the archive's end.
-			err = errors.Join(err, reader.Inspect(a.Opening+1))
+			err = errors.Join(err, reader.Inspect(a.Opening+1), checkFinished(fsys, folder))
 		}
 		return a.Findings, err
 	}
@@ -84,7 +84,7 @@ func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Ro
 		a.show("Checking the index", int64(height), int64(reader.Height()))
 	})
 	replayErr := a.replay(ctx, verifiers)
-	return a.Findings, errors.Join(replayErr, reader.Inspect(1), err, indexErr)
+	return a.Findings, errors.Join(replayErr, reader.Inspect(1), err, indexErr, checkFinished(fsys, folder))
 }
 
 type auditor struct {

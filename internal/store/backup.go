@@ -48,6 +48,9 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatch
 	if err == nil && watcher.Ready != nil {
 		err = withLastEpoch(source, watcher.Ready)
 	}
+	if err == nil && earlier.Height() == 0 {
+		err = disk.Replace(fsys, fsys.PathJoin(to, unfinishedFile), func(io.Writer) error { return nil })
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -60,8 +63,32 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatch
 	if err == nil {
 		err = target.CopyFrom(ctx, source, watcher.Progress)
 	}
-	err = errors.Join(err, target.Close())
+	if err = errors.Join(err, target.Close()); err == nil {
+		err = markFinished(fsys, to)
+	}
 	return target.Height(), err
+}
+
+// unfinishedFile is in a new copy until a Copy into it has succeeded, or a node or a mirror has opened it to fetch the rest.
+// Nothing else tells such a copy from the whole archive of a younger ledger.
+const unfinishedFile = "UNFINISHED"
+
+// ErrUnfinished is what an audit says of such a copy.
+var ErrUnfinished = errors.New("the backup or restore that made this copy never finished, so it may lack blocks")
+
+func checkFinished(fsys disk.FS, folder string) error {
+	_, err := fsys.Stat(fsys.PathJoin(folder, unfinishedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, ErrUnfinished)
+}
+
+func markFinished(fsys disk.FS, folder string) error {
+	if err := checkFinished(fsys, folder); err != ErrUnfinished {
+		return err
+	}
+	return errors.Join(fsys.Remove(fsys.PathJoin(folder, unfinishedFile)), disk.SyncFolder(fsys, folder))
 }
 
 // CopyCheckpoint follows a Copy that has succeeded. It adds the source's openings, and its newest checkpoint that is intact, and that the copy has a

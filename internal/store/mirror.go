@@ -15,9 +15,12 @@ import (
 // A Mirror is a store with only openings and an archive, which takes only certified blocks. Its Store can be read and scrubbed, but has no History.
 type Mirror struct {
 	*Store
-	// passing is the height of a certificate that is on disk only until a later one is, or 0.
-	passing uint64
+	// passing has the heights of the certificates that are on disk only until enough later ones are, lowest first.
+	passing []uint64
 }
+
+// maxPassing is more blocks than one bad sector holds. So damage to the archive's end leaves a certificate just before it.
+const maxPassing = 64
 
 // OpenMirror is Open for a Mirror.
 func OpenMirror(folder string, o Options) (*Mirror, error) {
@@ -35,7 +38,7 @@ func OpenMirror(folder string, o Options) (*Mirror, error) {
 	}
 	s.checkpoints, s.stop = checkpointsIn(fsys, folder), func(error) {} // A failure with an opening does not stop it.
 	m := &Mirror{Store: s}
-	if err := s.keeper.open(s.archive); err != nil {
+	if err := cmp.Or(s.keeper.open(s.archive), markFinished(fsys, folder)); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	return m, nil
@@ -50,13 +53,18 @@ func (m *Mirror) Add(blocks []*protocol.Block, certificate *protocol.Certificate
 }
 
 // Prove durably keeps the verified certificate of a block that the mirror has. Unless it must be kept, as a handover's
-// must, it stays only if a node would keep it, and otherwise gives way to the next.
+// must, it stays only if a node would keep it, and otherwise gives way to later ones.
 func (m *Mirror) Prove(certificate *protocol.Certificate, mustKeep bool) error {
 	record := archive.Record{Height: certificate.Outcome.Height, Data: certificate.Encode()}
-	if record.Height < m.passing {
+	if latest := m.LatestCertificate(); latest != nil && record.Height <= latest.Outcome.Height {
+		m.passing = slices.DeleteFunc(m.passing, func(height uint64) bool { return height == record.Height })
 		return m.archive.AddCertificates(record)
 	}
-	if err := m.archive.ReplaceCertificate(m.passing, record); err != nil {
+	var needless uint64
+	if len(m.passing) == maxPassing {
+		needless, m.passing = m.passing[0], m.passing[1:]
+	}
+	if err := m.archive.ReplaceCertificate(needless, record); err != nil {
 		return err
 	}
 	m.keeper.consider(certificate) // Only now is it told to those who ask.
@@ -65,8 +73,8 @@ func (m *Mirror) Prove(certificate *protocol.Certificate, mustKeep bool) error {
 		mustKeep = true
 	default:
 	}
-	if m.passing = record.Height; mustKeep {
-		m.passing = 0
+	if !mustKeep {
+		m.passing = append(m.passing, record.Height)
 	}
 	return nil
 }

@@ -87,7 +87,7 @@ func Open(folder string, o Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
-	if err = s.keeper.open(s.archive); err == nil {
+	if err = cmp.Or(s.keeper.open(s.archive), markFinished(fsys, folder)); err == nil {
 		err = s.openDerived(fsys, fsys.PathJoin(folder, indexFolder), cmp.Or(o.Generation, history.DefaultGeneration))
 	}
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 const onlyVolume = folder + "/000000000001.blocks"
@@ -137,4 +138,15 @@ func TestABackupOfRelease2KeepsTheBlocksAfterAZeroedSector(t *testing.T) {
 	})
 	require.NoError(t, mem.Remove(folder+"/END"))
 	require.Equal(t, uint64(7), open(t, mem).Height())
+}
+
+func TestABackupOfRelease2ThatIsCutBetweenBlocksSaysSo(t *testing.T) {
+	if knownbug.Shown(t, 2482, "passes for whole") {
+		return
+	}
+	mem := harmed(t, endings["closed"], func(volume []byte) []byte { return volume[:offsetOf(5)] })
+	require.NoError(t, mem.Remove(folder+"/END"))
+	if inspect(mem, folder) == nil {
+		t.Error("a backup that has lost its last block passes for whole")
+	}
 }
