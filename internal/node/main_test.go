@@ -116,6 +116,8 @@ func runNode(dir, quirk string) error {
 		}
 	case choosy:
 		tellStanceOnCue(&config)
+	case secretive:
+		fallSilentOnCue(&config)
 	case "claims any rules":
 		config.Parts.Intercept = claimAnyRules
 	case "believes that it has any rules":

@@ -12,7 +12,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/node"
-	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -36,13 +35,15 @@ func tellStanceOnCue(config *node.Config) {
 	}
 }
 
-const secretive = "tells its peers neither its stance nor its news"
+const secretive = "tells its peers nothing on cue"
 
-func keepStanceAndNews(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-	if topic == recovery.TopicStance || topic == catchup.TopicNews && len(message) > 16 {
-		return nil, 0
+func fallSilentOnCue(config *node.Config) {
+	config.Parts.Intercept = func(_ peer.ID, _ peer.Topic, message []byte) ([]byte, time.Duration) {
+		if cue(config.Home.Dir) != "" {
+			return nil, 0
+		}
+		return message, 0
 	}
-	return message, 0
 }
 
 func startChoosy(t *testing.T) *committee {
@@ -149,6 +150,7 @@ func TestLong_AHandoverThatALiarShowsOnlyToTheStewardReachesTheOtherNodes(t *tes
 	c.heardBy("none", "none", "none")
 	c.freeze(0, 1, 2, 3)
 	first := c.draft(keepingAll)
+	c.cue(3, "silent")
 	for i := range 3 {
 		c.tells(i, first, endorsed)
 	}
