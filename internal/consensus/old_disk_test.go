@@ -25,10 +25,10 @@ func TestLong_ANodeOnAnOldDiskAsksAWitnessAgainWhoseFirstCallFailed(t *testing.T
 	comeBackOnAnOldDisk(t, func(witness peer.ID, reply []byte) ([]byte, time.Duration) {
 		if _, isReport := comet.DecodeReport(reply[min(len(reply), 1):]); isReport {
 			if _, again := called.LoadOrStore(witness, true); !again {
-				return []byte{}, 0 // The caller closes its link, as after a reset.
+				return []byte{}, 500 * time.Millisecond // The call fails, as after a reset, once the others have answered.
 			}
 		}
-		return reply, 500 * time.Millisecond
+		return reply, 0
 	})
 }
 
