@@ -27,5 +27,5 @@ The sound blocks after damage count, and the damage is mended as in an older vol
 
 ## Limits
 
-- If a mirror's very last block is damaged and no node has it, the mirror cannot prove the other blocks of that one fetch. Before [bug 2480](bugs/2480-a-mirrors-damaged-end-cost-a-minute.md), that was up to a minute's.
+- If a mirror's very last block is damaged and no node has it, the mirror cannot prove the other blocks of that one fetch. If the damage reaches back into the fetch before, it falls back on a certificate that may be a minute older ([bug 2480](bugs/2480-a-mirrors-damaged-end-cost-a-minute.md)).
 - Mending notices a block of another history only by its length, and only if one block is damaged. It never replaces a sound block, and an audit fails a mixture.

@@ -19,8 +19,8 @@ type Mirror struct {
 	passing []uint64
 }
 
-// maxPassing is more blocks than one bad sector holds. So damage to the archive's end leaves a certificate just before it.
-const maxPassing = 64
+// A certificate proves nothing without its own block. If the last block is damaged, the certificate before takes over.
+const maxPassing = 2
 
 // OpenMirror is Open for a Mirror.
 func OpenMirror(folder string, o Options) (*Mirror, error) {

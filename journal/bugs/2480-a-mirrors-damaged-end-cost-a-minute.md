@@ -8,8 +8,8 @@ Found by: a model that tested the fix of bug 2302.
 
 **Cause.** Each fetch's certificate took the place of the one before. So one certificate, which is useless without its own block, vouched for up to a minute of blocks.
 
-**Fix.** A mirror keeps the certificates of its last 64 fetches. Damage to its end now costs only the fetches that it touches.
+**Fix.** A mirror keeps the certificates of its last two fetches, so that damage costs only the last fetch, which is about a fifth of a second. We tried 64, to outlast a whole bad sector too, but a mirror is held to keeping about as few certificates as a node.
 
-**Cost.** The file that each fetch rewrites is about 30 KB longer. That much stays for good at each restart of the mirror, and in each volume of 16 MiB. No format changed.
+**Cost.** One more certificate for each volume, and for each restart of the mirror. No format changed.
 
-**Tests.** `TestAMirrorWhoseEndIsDamagedStillServesEveryBlockBeforeThat` and `TestAMirrorProvesItsLastBlocksAndKeepsFewOtherCertificates` in `internal/store`.
+**Tests.** `TestAMirrorWhoseLastBlockIsDamagedStillServesEveryOther` and `TestAMirrorProvesItsLastBlocksAndKeepsFewOtherCertificates` in `internal/store`.
