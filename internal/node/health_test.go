@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func (c *committee) isReady(i int) bool {
@@ -61,6 +63,26 @@ func TestLong_ALostQuorumIsReportedAndLoggedAlsoAfterARestart(t *testing.T) {
 
 	c.Nodes[3].Resume()
 	c.await("the log to say so", func() bool { return c.logged(0, "regained the quorum") })
+}
+
+// The nodes reach each other, but wait for the blocks of an earlier epoch, which none of them has (bug 2483).
+func TestLong_NodesThatCanNeverTakePartReportALostQuorum(t *testing.T) {
+	c := startCommitteeOf(t, local.Spec{Nodes: 4, Amend: func(h *protocol.Charter) { h.GrantLifetime = protocol.PeriodOf(time.Minute) }}, nil) // for a short heartbeat
+	c.recover(keepingAll)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	handovers := fixture.Must(os.ReadFile(c.Nodes[0].HandoversFile()))
+	c.rebuild(0, 1, 2, 3)
+	for _, n := range c.Nodes { // as when a mirror tells them
+		require.NoError(t, os.MkdirAll(n.DataDir(), 0o700))
+		require.NoError(t, os.WriteFile(n.HandoversFile(), handovers, 0o600))
+	}
+	c.start(0, 1, 2, 3)
+	for i := range c.Nodes {
+		c.await("a node to raise the alarm", func() bool {
+			return c.metric(i, "tallyline_quorum_lost") == 1 && len(c.health(i).Unreachable) == 0
+		})
+		require.False(t, c.logged(i, "taking part"))
+	}
 }
 
 func TestLong_AResumedNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {

@@ -145,21 +145,24 @@ func (m *Monitor) Run(ctx context.Context) error {
 	trying.Go(func() { m.sendTrials(ctx) })
 	log := newHealthLog(m.Log)
 	var certified uint64
-	var progressed time.Time // zero until the node first takes part, since it may have an archive to replay
-	applied, grew, called := m.Replica.Tip(), time.Now(), time.Now()
+	applied, grew, called, progressed, tookPart := m.Replica.Tip(), time.Now(), time.Now(), time.Now(), false
 	for range throttle.Every(ctx, watchEvery) {
 		_, loaded := m.Replica.Progress() // Until then it is reading its own disk, and asks no peer for blocks.
-		if tip := m.Replica.Tip(); !loaded || m.Rejoiner.Transfer() != nil || tip != applied || tip.Epoch >= m.Members.Roster().Epoch() || !m.Members.Seated() {
+		tip := m.Replica.Tip()
+		waitsForPeers := loaded && m.Rejoiner.Transfer() == nil && tip == applied && m.Members.Seated()
+		if !waitsForPeers || tip.Epoch >= m.Members.Roster().Epoch() {
 			applied, grew = tip, time.Now()
 		} else if time.Since(grew) > blockPatience {
 			m.Waiting.Do(func() {
 				m.Log.Warn("no peer serves the last blocks of an earlier committee; start the nodes that have them", "height", tip.Height, "if_none_has", recovery.ErrHandoverLost)
 			})
 		}
-		if height := m.Replica.Certified(); progressed.IsZero() && m.Pipeline.TakingPart() || !progressed.IsZero() && height != certified {
-			certified, progressed = height, time.Now()
+		// Until the node first takes part, every step towards that counts as progress, and not only a certificate.
+		takingPart := m.Pipeline.TakingPart()
+		if height := m.Replica.Certified(); height != certified || !tookPart && (takingPart || !waitsForPeers) {
+			certified, progressed, tookPart = height, time.Now(), tookPart || takingPart
 		}
-		m.stalled.Store(!progressed.IsZero() && time.Since(progressed) > stallAfter(m.Members.Roster().Committee()))
+		m.stalled.Store(time.Since(progressed) > stallAfter(m.Members.Roster().Committee()))
 		if session, err := m.Pipeline.Serving(); err != nil || !session.HasVoted() || m.isCalledByQuorum() {
 			called = time.Now()
 		}
