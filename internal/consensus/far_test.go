@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/mempool"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/committee"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 // A committee makes 40 blocks a second, and so 12 in a round trip of 300 ms. A node that gets fewer for each never draws
@@ -37,4 +38,18 @@ func TestLong_AFarNodeGetsBlocksFasterThanABusyCommitteeMakesThem(t *testing.T) 
 	mu.Lock()
 	defer mu.Unlock()
 	require.LessOrEqual(t, len(fetchedAt), missed/madeInARoundTrip, "round trips for the bundles of %d blocks", missed)
+}
+
+// Each peer is asked for the same blocks, and for one report at a time. So one report is all that a round trip brings.
+func TestLong_ANodeThatIsASecondAwayGetsBlocksFasterThanABusyCommitteeMakesThem(t *testing.T) {
+	if knownbug.Shown(t, 2075, "a round trip brings") {
+		return
+	}
+	const madeInARoundTrip = 80
+	n := committee.New(t, 1).Nodes[0]
+	committee.Start(n)
+	committee.SequenceMany(madeInARoundTrip+1, n)
+	if got := len(n.Engine.Voter().Witness.Report(peer.ID{}, 1, 0).Blocks); got <= madeInARoundTrip {
+		t.Errorf("a round trip brings %d blocks, while the committee makes %d", got, madeInARoundTrip)
+	}
 }

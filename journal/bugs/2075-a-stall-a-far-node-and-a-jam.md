@@ -2,17 +2,37 @@ Status: open
 
 Found by: models that read the journal and the documents of 2.0.0.
 
-# 2075: An unexplained stall, a far node that rejoins slowly, and a jam
+# 2075: A stall, a far node that does not rejoin, and a jam
 
-This page comes from reading later fixes and their records. None of the three was reproduced again, so there is no test that is expected to fail.
+## The far node: reproduced, and open
 
-**The stall.** `TestLong_TwoLiarsCannotUseUpThinLinks` [once stayed at its second height for a minute](../tempo.md), under the race detector on starved cores. Its cause is still unknown.
-A halt with two liars has since been fixed as [bug 1740](1740-a-returning-node-waits-in-a-deserted-round.md), but nothing shows that it was this one.
+These are single runs of seven whole nodes on virtual time, with the real sizes of the block log. One node was off for ten seconds, and was then watched for ninety.
 
-**The far node.** At 300 ms under load, a node voted after 90 to 95 s. It [now takes 30 to 40 s](../snapshots.md), and `TestAFarNodesLineIsNotIdleBetweenSpans` guards one of the causes.
-Nobody has shown that a node much beyond 600 ms rejoins a busy committee.
+| One way | Blocks a second | The node |
+|---|---|---|
+| 0.5 s | 20 | voted after 18 s |
+| 0.6 s | 40 | voted after 40 s, and was then `catching_up` now and then |
+| 0.8 s | 40 | never voted |
+| 2 s | 10 | never voted |
 
-**The jam.** Devices now back off in a jam: see `TestWhileTheDoorsAreJammedADeviceCallsAboutOnceAMinute` and `TestTwoLiarsCannotPassForAJam`.
+**Cause.** A report has at most 64 blocks, and every peer is asked for the same ones. So a node gets at most 64 blocks for each round trip, and fewer if it must also fetch their bundles. It goes back to the archives after 30 s, and is behind again by the time that it has joined.
+
+It harms no confirmation. When two other nodes were killed, so that the far node was needed, it voted within 30 s and blocks were decided again.
+
+**What was tried.** With 512 blocks in a report, the node at 0.8 s voted only on and off, and the node at 2 s still never did. By reading, the committee moves on further, while it takes in a report, than the two heights for which it keeps early votes.
+That was not kept, since older nodes refuse such a report. A full fix must build blocks from the votes that the node already receives, so that it need not ask for them.
+
+**Test.** `TestLong_ANodeThatIsASecondAwayGetsBlocksFasterThanABusyCommitteeMakesThem` in `internal/consensus`, which is expected to fail.
+
+## The stall: reproduced, and only slowness
+
+`TestLong_TwoLiarsCannotUseUpThinLinks` [once stayed at its second height for a minute](../tempo.md). Three copies under the race detector on one shared core failed in 7 of 12 cases, all at the first or second height.
+
+We logged every vote, and read the votes of four cases. None was a halt. The nodes took 12 to 35 s to cast a first vote, and rounds then took up to 23 s, with a few seconds between one honest node's vote and the next.
+Every honest node went on voting, and each first height was decided in two to four rounds. The liars' greedy fetches run in the same process, and use up its third of a core. Nothing shows that the first stall had another cause, but no log of it was kept.
+`TestLong_HonestCommandsAreSequencedWhateverTwoLiarsDo` once failed alike, at a load near 300.
+
+## The jam: not reproduced
+
+Devices now back off in a jam: see `TestWhileTheDoorsAreJammedADeviceCallsAboutOnceAMinute` and `TestTwoLiarsCannotPassForAJam`.
 If two nodes are silent meanwhile, a payee can still take over two minutes to hear of its receipts.
-
-`TestLong_HonestCommandsAreSequencedWhateverTwoLiarsDo/propose_empty_blocks` also failed once, at f98d970a, under the race detector with a load near 300 on 32 cores. After a minute, five nodes were at height 2 and two at height 1. Its eight siblings took 78 to 115 s for 15 commands, so it may only have been slow.
