@@ -29,7 +29,7 @@ That was not kept, since older nodes refuse such a report. A full fix must build
 `TestLong_TwoLiarsCannotUseUpThinLinks` [once stayed at its second height for a minute](../tempo.md). Three copies under the race detector on one shared core failed in 7 of 12 cases, all at the first or second height.
 
 We logged every vote, and read the votes of four cases. None was a halt. The nodes took 12 to 35 s to cast a first vote, and rounds then took up to 23 s, with a few seconds between one honest node's vote and the next.
-Every honest node went on voting, and each first height was decided in two to four rounds. The liars' greedy fetches run in the same process, and use up its third of a core. Nothing shows that the first stall had another cause, but no log of it was kept.
+Every honest node went on voting, and three of the four first heights were decided in two to four rounds. The fourth was in its third round when the test ended. The liars' greedy fetches run in the same process, and use up its third of a core. Nothing shows that the first stall had another cause, but no log of it was kept.
 `TestLong_HonestCommandsAreSequencedWhateverTwoLiarsDo` once failed alike, at a load near 300.
 
 ## The jam: not reproduced
