@@ -133,7 +133,11 @@ func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cl
 		if restoring { // Its peers give a node the handovers that it lacks.
 			epoch = 0
 		}
-		return membership.CopyHandovers(source, target, epoch) // A block cannot be replayed without its epoch's.
+		err := membership.CopyHandovers(source, target, epoch) // A block cannot be replayed without its epoch's.
+		if err != nil || source.Key == nil {
+			return err
+		}
+		return source.CopySettingsTo(target)
 	}})
 	if restoring && height > 0 && errors.Is(err, disk.ErrDamaged) {
 		_, checkpointErr := copyCheckpoint(source, target)

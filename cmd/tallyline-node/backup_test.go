@@ -322,3 +322,21 @@ func TestACopyThatWasNeverFinishedFailsItsAudit(t *testing.T) {
 	require.NoError(t, fixture.Must(store.Open(home.At(restored).StoreDir(), store.Options{})).Close())
 	require.NoError(t, auditOf(restored), "a node has made the folder its own")
 }
+
+func TestOnlyABackupThatIsNotRefusedChangesTheCopysSettings(t *testing.T) {
+	node, handOver := nodeWithHandovers(t)
+	handOver()
+	backup := filepath.Join(t.TempDir(), "backup")
+	backUpWith := func(mirror string) (kept string, err error) {
+		node.Config.Mirrors = map[protocol.PublicKey]string{fixture.Public("mirror"): mirror}
+		require.NoError(t, node.SaveConfig())
+		_, err = copyNode(t.Context(), node.Dir, backup, false)
+		return fixture.Must(home.Open(backup)).Config.Mirrors[fixture.Public("mirror")], err
+	}
+	require.Equal(t, "first:1", fixture.Must(backUpWith("first:1")))
+	require.Equal(t, "second:1", fixture.Must(backUpWith("second:1")))
+	require.NoError(t, os.Remove(newestVolume(node.Dir)))
+	kept, err := backUpWith("third:1")
+	require.ErrorContains(t, err, "left as it is")
+	require.Equal(t, "second:1", kept)
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -112,7 +113,7 @@ func initNode(f initFlags) (cli.Result, error) {
 	made := initialised{Dir: f.dir, CardFile: folder.CardFile(), Card: folder.Card(f.name)}
 	made.Card.API, made.Card.Peer, made.Card.Web = card.API, card.Peer, card.Web
 	if err := home.WriteJSON(made.CardFile, made.Card); err != nil {
-		return nil, err
+		return nil, errors.Join(err, folder.UndoInit())
 	}
 	return made, nil
 }

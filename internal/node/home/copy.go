@@ -14,27 +14,51 @@ import (
 
 // CopyTo gives another folder this node's key, configuration, card and charter. The folder must be
 // new, or an earlier copy that has never been run. Nothing is written unless all of it can be read.
+// An earlier copy keeps its settings until CopySettingsTo, since its archive may yet refuse this node's.
 func (h *Home) CopyTo(dir string) (*Home, error) {
 	target := &Home{Dir: dir, Config: h.Config, Key: h.Key}
 	charter, err := h.charterFor(target)
 	if err != nil {
 		return nil, err
 	}
-	var card protocol.Node
-	if err = ReadJSON(h.CardFile(), &card); err == nil && (card.Key != h.PublicKey() || card.BoxKey != h.BoxSecret().Public()) {
-		err = protocol.Errorf("bad_config", "%s does not have this node's keys", h.CardFile())
-	}
-	hasCard := err == nil
-	if !hasCard && !errors.Is(err, fs.ErrNotExist) { // A node runs without one.
-		return nil, fmt.Errorf("%w; mend that file, or remove it", err)
+	if _, err := h.readCard(); err != nil {
+		return nil, err
 	}
 	if err := target.placeKey(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(target.placeCharter(charter), target.SaveConfig()); err != nil || !hasCard {
-		return target, err
+	err = target.placeCharter(charter)
+	if _, missing := os.Stat(target.configFile()); err == nil && missing != nil {
+		err = h.CopySettingsTo(target)
 	}
-	return target, WriteJSON(target.CardFile(), card)
+	return target, err
+}
+
+// CopySettingsTo replaces the configuration and the card in a folder that CopyTo has returned.
+func (h *Home) CopySettingsTo(target *Home) error {
+	card, err := h.readCard()
+	if err == nil && card != nil {
+		err = WriteJSON(target.CardFile(), card)
+	}
+	if err != nil {
+		return err
+	}
+	return WriteJSON(target.configFile(), h.Config)
+}
+
+// readCard returns nil if there is no card, since a node runs without one.
+func (h *Home) readCard() (*protocol.Node, error) {
+	var card protocol.Node
+	err := ReadJSON(h.CardFile(), &card)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err == nil && (card.Key != h.PublicKey() || card.BoxKey != h.BoxSecret().Public()) {
+		err = protocol.Errorf("bad_config", "%s does not have this node's keys", h.CardFile())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; mend that file, or remove it", err)
+	}
+	return &card, nil
 }
 
 // CopyPublicTo gives another folder only the charter. The folder must not have a node's key.

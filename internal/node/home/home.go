@@ -83,11 +83,17 @@ func Init(dir string, config Config) (*Home, error) {
 	if err := keyfile.Write(h.keyFile(), keyfile.Node, key); err != nil {
 		return nil, err
 	}
-	if err := disk.MakeFolder(disk.OS, h.DataDir()); err != nil {
-		return nil, err
+	if err = disk.MakeFolder(disk.OS, h.DataDir()); err == nil {
+		err = errors.Join(WriteJSON(h.newFlag(), h.newWords()), h.SaveConfig())
 	}
-	return h, errors.Join(WriteJSON(h.newFlag(), h.newWords()), h.SaveConfig())
+	if err != nil {
+		return nil, errors.Join(err, h.UndoInit())
+	}
+	return h, nil
 }
+
+// UndoInit removes the key that Init has just made, so that it can be run again. Nobody may have been shown that key.
+func (h *Home) UndoInit() error { return os.Remove(h.keyFile()) }
 
 func (h *Home) newWords() string { return h.PublicKey().String() + " has never voted" }
 
