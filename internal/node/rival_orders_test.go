@@ -35,6 +35,17 @@ func tellStanceOnCue(config *node.Config) {
 	}
 }
 
+const secretive = "tells its peers nothing on cue"
+
+func fallSilentOnCue(config *node.Config) {
+	config.Parts.Intercept = func(_ peer.ID, _ peer.Topic, message []byte) ([]byte, time.Duration) {
+		if cue(config.Home.Dir) != "" {
+			return nil, 0
+		}
+		return message, 0
+	}
+}
+
 func startChoosy(t *testing.T) *committee {
 	return startCommittee(t, 4, map[int]string{0: choosy, 1: choosy, 2: choosy, 3: choosy})
 }
@@ -128,6 +139,35 @@ func TestLong_AHandoverThatOnlyALiarHoldsIsNeverRivalled(t *testing.T) {
 	c.carryOut(third)
 	c.awaitEpoch(1, 0, 1, 2)
 	require.True(t, c.newestRoster().BegunBy(first))
+	c.judge()
+}
+
+// Nodes 1 and 2 sign the first order's handover, and node 0 is bound by a rival. Node 3 completes the handover, and shows it
+// only to the steward, whose submission must not end there (bug 2074).
+func TestLong_AHandoverThatALiarShowsOnlyToTheStewardReachesTheOtherNodes(t *testing.T) {
+	c := startCommittee(t, 4, map[int]string{0: choosy, 1: choosy, 2: choosy, 3: secretive})
+	m := c.enrol()
+	c.heardBy("none", "none", "none")
+	c.freeze(0, 1, 2, 3)
+	first := c.draft(keepingAll)
+	c.cue(3, "silent")
+	for i := range 3 {
+		c.tells(i, first, endorsed)
+	}
+	c.heardBy("12", "2", "1")
+	c.await("nodes 1 and 2 to sign", func() bool { return c.logged(1, signing) && c.logged(2, signing) })
+	c.tells(0, c.rival(first, outrank), endorsed)
+	c.heardBy("12", "", "")
+	c.await("node 3 to complete the handover", func() bool { return c.health(3).Epoch == 1 })
+	for i := range 3 {
+		require.Zero(t, c.health(i).Epoch)
+	}
+
+	c.carryOut(first)
+	require.True(t, slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool { return c.health(i).Epoch == 1 }), "only the liar has begun the epoch")
+	c.Nodes[3].Kill()
+	c.awaitEpoch(1, 0, 1, 2)
+	require.NoError(t, m.sync(c.ctx))
 	c.judge()
 }
 
