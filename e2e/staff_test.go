@@ -10,16 +10,18 @@ func TestATillForStaffSeesSalesAndRefundsButNoWages(t *testing.T) {
 	w := sharedWorld(t)
 	shop, ada := w.member("shop", "900.00", "office"), w.member("ada", "100.00", "phone")
 	w.do("device add CHARTER --recovery shop.key --device till --receive-only")
-	sale := w.do("receive --device office %s", w.do("pay --device phone %s 12.00", shop).Receipt)
+	sale := w.do("receive --device office %s", w.do("pay --device phone %s", w.do("request --device office 12.00").Request).Receipt)
+	earned := w.do("receive --device office %s", w.do("pay --device phone %s 23.45 --ref wages --fetch", shop).Receipt)
 	w.do("sync --device office --hand-in")
 	w.do("pay --device office %s 345.67 --ref wages", ada)
 	w.do("refund --device office %d:%d 2.00", sale.Device, sale.Seq)
+	w.do("refund --device office %d:%d 7.89", earned.Device, earned.Seq)
 	w.do("sync --device office")
 
 	for _, line := range []string{"sync --device till", "status --device till", "statement --device till", "payments --device till"} {
 		for _, format := range []string{"", " --json"} {
 			text := w.text("%s", line+format)
-			for _, secret := range []string{"wages", "345.67", `"amount":34567`, "335.67", "balance"} {
+			for _, secret := range []string{"wages", "345.67", `"amount":34567`, "320.11", "balance", "23.45", `"amount":2345`, "7.89", `"amount":789`} {
 				w.equal(fmt.Sprintf("%q shows %s", line+format, secret), strings.Contains(text, secret), false)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -150,6 +151,13 @@ func (w *world) play(s step) string {
 			n.Replaces = []protocol.DeviceID{old.Device.Identity().Device}
 		}
 		w.add(s.after("to"), s[1], n)
+	case "rules":
+		rules := fixture.Must(strconv.Atoi(s[1]))
+		if len(w.accounts) == 0 {
+			w.live, w.backedUp = ledgertest.Found(ledgertest.Options{Rules: rules}), true
+		} else {
+			w.live.Amend(func(b *protocol.Bylaws) { b.Rules = rules })
+		}
 	case "wait":
 		w.live.Pass(fixture.Must(time.ParseDuration(s[1])))
 	case "backup":

@@ -91,21 +91,11 @@ func BilledSince(ref string) int64 {
 // NamesTill reports whether a spend's reference answers a single invoice, whose receipt only one device calls good.
 func NamesTill(ref string) bool { return TillOf(ref) != 0 }
 
-// TillOf returns the device whose single invoice a spend's reference answers, or 0. A standing request's note can look like one.
-func TillOf(ref string) protocol.DeviceID {
-	if strings.HasPrefix(ref, "till-") && strings.Count(ref, "-") == 2 {
-		if _, printer := SplitTill(ref); printer != 0 {
-			return 0
-		}
-		if id, err := strconv.ParseUint(ref[len("till-"):strings.LastIndex(ref, "-")], 10, 32); err == nil {
-			return protocol.DeviceID(id)
-		}
-	}
-	return 0
-}
+// TillOf is protocol.TillOf.
+func TillOf(ref string) protocol.DeviceID { return protocol.TillOf(ref) }
 
 // TillPrefix comes before a till's number in the reference of a payment that answers a standing request.
-const TillPrefix = "@till"
+const TillPrefix = protocol.TillPrefix
 
 // WithTill makes such a reference of a note, as in "Fare @till7". With no till, it is the note alone.
 func WithTill(note string, till protocol.DeviceID) string {
@@ -116,18 +106,10 @@ func WithTill(note string, till protocol.DeviceID) string {
 }
 
 // SplitTill takes such a reference apart. The till is 0 if it names none.
-func SplitTill(ref string) (note string, till protocol.DeviceID) {
-	if at := strings.LastIndex(" "+ref, " "+TillPrefix); at >= 0 {
-		if number, err := strconv.ParseUint(ref[at+len(TillPrefix):], 10, 32); err == nil && number != 0 {
-			return strings.TrimSpace(ref[:at]), protocol.DeviceID(number)
-		}
-	}
-	return ref, 0
-}
+func SplitTill(ref string) (note string, till protocol.DeviceID) { return protocol.SplitTill(ref) }
 
 // NamedIn returns the device that made the request which a payment answers, or the payment which it refunds, or else 0.
 // No other takes its place when it is gone, since none knows what it has taken.
 func NamedIn(payment *protocol.Entry) protocol.DeviceID {
-	_, printer := SplitTill(payment.Ref)
-	return cmp.Or(TillOf(payment.Ref), printer, payment.Refund.Device)
+	return cmp.Or(protocol.AskedBy(payment.Ref), payment.Refund.Device)
 }

@@ -88,6 +88,9 @@ func (t *Table) Hear(view *protocol.AccountView, change func(*Heard)) {
 			t.news.undone = old.SafeguardsLacking(view)
 		}
 		h.Account, h.Epoch, h.Balance, h.Tip = view, t.Epoch, view.Balance, t.tipIn(view)
+		if t.hidesUnasked(h) {
+			t.dropUnasked()
+		}
 	}
 	value, _ := json.Marshal(h) // it has nothing that JSON cannot hold
 	t.store.Put([]byte{theAccount}, value)

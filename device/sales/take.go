@@ -132,7 +132,7 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 			old = old || o.Has(Counted)
 		}
 	}
-	find(OldPayment, old)
+	find(OldPayment, old || t.mayBeOldAndHidden(s))
 	find(TillCopied, t.mayHaveForgotten(s, c.Grant.Outcome.Time))
 	find(BeyondTerms, c.Most > 0 && t.unconfirmedWith(s) > c.Most)
 	find(Exposed, t.exposed(s))

@@ -15,14 +15,15 @@ type Screen struct {
 	own     []protocol.DeviceID
 	keys    []protocol.PublicKey // of the devices whose receipts are shown
 
-	staff    bool
-	siblings []protocol.DeviceID // the account's other devices, if a till for staff asks
+	staff     bool
+	askedOnly bool                // a payment is a sale only if it answers a request
+	siblings  []protocol.DeviceID // the account's other devices, if a till for staff asks
 }
 
 // ScreenFor returns the screen for a query that MayRead has allowed.
 func (l *Ledger) ScreenFor(q *protocol.Query) Screen {
 	s := Screen{ledger: l.id, steward: l.present().IsSteward(q.Key)}
-	s.staff = !s.steward && l.isStaffTill(q.Account, q.Key)
+	s.staff, s.askedOnly = !s.steward && l.isStaffTill(q.Account, q.Key), l.Rules() >= 3
 	if len(q.Spends) == 0 || q.Account >= l.accounts.len {
 		return s
 	}

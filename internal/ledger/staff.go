@@ -8,6 +8,8 @@ import (
 
 // A till for staff is a receive-only device. It reads the account's sales and their refunds, and nothing else that
 // tells of money: no wages, purchases or dues, no balance or limit, and nothing of what other devices carry or pay.
+//
+// Nothing in an entry tells wages from a payment that a customer has typed. So from version 3, a sale is a payment that answers a request.
 
 // isStaffTill goes by the present rules, so that a till cannot read more at an old height. Under version 1 it reads
 // all, since nodes that are not upgraded would tell it, and would not co-sign less.
@@ -23,12 +25,11 @@ func (l *Ledger) isStaffTill(account protocol.AccountID, key protocol.PublicKey)
 	return false
 }
 
-// isAboutSale reports whether a line of an account's statement is a sale, a refund of one, or stands in for one.
-func isAboutSale(line *protocol.Line, account protocol.AccountID) bool {
+// isAboutSale reports whether a line of an account's statement is a sale, a refund that may be of one, or stands in for one.
+func (s Screen) isAboutSale(line *protocol.Line, account protocol.AccountID) bool {
 	switch line.Kind {
 	case protocol.MovedBySpend:
-		isRefund := line.Refund != protocol.SpendID{}
-		return line.From != line.To && isRefund == (line.From == account)
+		return line.From != line.To && isRefund(line) == (line.From == account) && (!s.askedOnly || isRefund(line) || protocol.AskedBy(line.Ref) != 0)
 	case protocol.MovedByMakingGood:
 		return line.To == account
 	case protocol.MovedByRecouping:
@@ -37,23 +38,58 @@ func isAboutSale(line *protocol.Line, account protocol.AccountID) bool {
 	return false
 }
 
-// Statement returns the page that q asks for, of the lines that its asker may read. whole answers with all lines.
+func isRefund(line *protocol.Line) bool { return line.Refund != protocol.SpendID{} }
+
+// A History is what a Screen needs of a node's store.
+type History struct {
+	Statement func(*protocol.Query) (*protocol.Statement, error) // with all lines
+	Tell      func(*protocol.Query, []protocol.SpendView) error  // fills in the Line of each spend that it has
+}
+
+// readable says of each line whether a till for staff may read it. A refund can be confirmed
+// before the sale that it pays back, so it is withheld only if its payment is known to be no sale.
+func (s Screen) readable(q *protocol.Query, lines []protocol.Line, h History) ([]bool, error) {
+	may, about := make([]bool, len(lines)), protocol.Query{Account: q.Account, Height: q.Height}
+	var refunds []int
+	var originals []protocol.SpendView
+	for i := range lines {
+		line := &lines[i]
+		if may[i] = s.isAboutSale(line, q.Account); may[i] && s.askedOnly && isRefund(line) {
+			refunds, about.Spends = append(refunds, i), append(about.Spends, line.Refund)
+			originals = append(originals, protocol.SpendView{SpendID: line.Refund, Confirmed: true})
+		}
+	}
+	if len(refunds) == 0 {
+		return may, nil
+	}
+	err := h.Tell(&about, originals)
+	for i, original := range originals {
+		may[refunds[i]] = original.Line == nil || s.isAboutSale(original.Line, q.Account)
+	}
+	return may, err
+}
+
+// Statement returns the page that q asks for, of the lines that its asker may read.
 //
 // A device takes short news for all that there is, so the page is filled. Its cursor leads to a line that may be read too.
-func (s Screen) Statement(q *protocol.Query, whole func(*protocol.Query) (*protocol.Statement, error)) (*protocol.Statement, error) {
+func (s Screen) Statement(q *protocol.Query, h History) (*protocol.Statement, error) {
 	if !s.staff {
-		return whole(q)
+		return h.Statement(q)
 	}
 	page, next := &protocol.Statement{Entries: []protocol.Line{}}, *q
 	for next.Limit = q.PageSize(); ; {
 		next.Limit = min(2*next.Limit, protocol.MaxPage)
-		found, err := whole(&next)
+		found, err := h.Statement(&next)
+		if err != nil {
+			return nil, err
+		}
+		readable, err := s.readable(q, found.Entries, h)
 		if err != nil {
 			return nil, err
 		}
 		for i := range found.Entries {
 			switch line := &found.Entries[i]; {
-			case !isAboutSale(line, q.Account):
+			case !readable[i]:
 			case len(page.Entries) < q.PageSize():
 				page.Entries = append(page.Entries, *line)
 			case i == 0:
@@ -61,7 +97,7 @@ func (s Screen) Statement(q *protocol.Query, whole func(*protocol.Query) (*proto
 				return page, nil
 			default:
 				next.Limit = i
-				if found, err = whole(&next); err != nil {
+				if found, err = h.Statement(&next); err != nil {
 					return nil, err
 				}
 				page.Next = found.Next
@@ -83,7 +119,9 @@ func (s Screen) keepToSales(q *protocol.Query, view *protocol.View) {
 	holdsReceipts := q.Kind == protocol.QueryUpdate || len(q.ShortHashes) > 0
 	for i := range view.Spends {
 		v := &view.Spends[i]
-		if v.Line != nil && !isAboutSale(v.Line, q.Account) && !(holdsReceipts && v.Line.To == q.Account) {
+		switch {
+		case v.Line == nil, holdsReceipts && v.Line.To == q.Account:
+		case !s.isAboutSale(v.Line, q.Account), s.askedOnly && isRefund(v.Line):
 			v.Line = nil
 		}
 		v.Bounced = v.Bounced && !slices.Contains(s.siblings, v.Device)

@@ -10,7 +10,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -51,7 +50,12 @@ func newStaffedShop(t *testing.T, rules int) *staffedShop {
 	s.Order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Share: p.WholeSale}})
 	wage, earlier := fixture.Spend(worker, 777), p.SpendID{Device: 1, Seq: 1}
 	for i := range p.Amount(6) {
-		customerPays(fixture.Spend(shop, 10+i), fixture.Spend(shop, 20+i))
+		if rules < 3 {
+			customerPays(fixture.Spend(shop, 10+i), fixture.Spend(shop, 20+i))
+		} else { // The owner is paid wages too, and gives some back.
+			customerPays(p.Entry{To: shop, Amount: 10 + i, Ref: "till-4-eKq3x9TbwB7K/0.10"}, p.Entry{To: shop, Amount: 20 + i, Ref: "Fare @till4"}, fixture.Spend(shop, 888))
+			shopPays(p.Entry{To: customer, Amount: 111, Refund: s.spends[len(s.spends)-1]}, p.Entry{To: customer, Amount: 7, Refund: s.spends[len(s.spends)-2]})
+		}
 		shopPays(append(slices.Repeat([]p.Entry{wage}, int(i*i)), p.Entry{To: customer, Amount: 1 + i, Refund: earlier}, wage)...)
 	}
 	shopPays(fixture.Spend(shop, 777), fixture.Spend(999, 777))
@@ -74,7 +78,12 @@ func amountsOf(lines []p.Line) (amounts []p.Amount) {
 }
 
 func TestAStaffTillsStatementHasEverySaleAndRefundInFullPages(t *testing.T) {
-	s := newStaffedShop(t, 2)
+	for rules := 2; rules <= p.NewestRules; rules++ {
+		newStaffedShop(t, rules).checkPages(t)
+	}
+}
+
+func (s *staffedShop) checkPages(t *testing.T) {
 	for _, newest := range []bool{false, true} {
 		for size := 1; size <= len(s.sales)+1; size++ {
 			var got []p.Amount
@@ -131,9 +140,6 @@ func TestAStaffTillIsScreenedAtEveryHeightOnceAllNodesHaveTheRule(t *testing.T) 
 }
 
 func TestAStaffTillDoesNotReadWagesThatItsAccountIsPaid(t *testing.T) {
-	if knownbug.Shown(t, 2203, "reads the owner's wages") {
-		return
-	}
 	c, employer := ledgertest.New(t), fixture.Key("employer")
 	ada, _ := c.Open(0, fixture.Key("ada"))
 	_, office := c.Open(1000_00, employer)
@@ -145,4 +151,19 @@ func TestAStaffTillDoesNotReadWagesThatItsAccountIsPaid(t *testing.T) {
 	if lines := fixture.Must(c.View(&p.Query{Kind: p.QueryStatement, Account: ada, Key: fixture.Public("stall"), Height: c.Height()})).Statement.Entries; len(lines) > 0 {
 		t.Errorf("the till reads the owner's wages of %s", lines[0].Amount)
 	}
+}
+
+func TestAStaffTillHearsOfAPaymentThatNobodyAskedForOnlyByItsReceipt(t *testing.T) {
+	s := newStaffedShop(t, 3)
+	told := func(hashes []p.ShortHash) (amounts []p.Amount) {
+		for _, v := range s.read(s.till, p.Query{Kind: p.QuerySpends, Spends: s.spends, ShortHashes: hashes}).Spends {
+			if v.Line != nil {
+				amounts = append(amounts, v.Line.Amount)
+			}
+		}
+		return amounts
+	}
+	require.Less(t, slices.Max(told(nil)), p.Amount(100))
+	require.Contains(t, told(s.hashes), p.Amount(888))
+	require.NotContains(t, told(s.hashes), p.Amount(111))
 }

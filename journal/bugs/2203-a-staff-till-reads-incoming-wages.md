@@ -1,18 +1,24 @@
-Status: open
+Status: fixed
 
 Found by: a model that tested the core.
 
 # 2203: A till for staff reads the wages that its account is paid
 
-A member has a stall with a receive-only till, and also a job. The till's statement lists her wages, with the payer, the amount and the note. Wages that the account pays out stay hidden.
+A member had a stall with a receive-only till, and also a job. The till's statement listed her wages, with the payer, the amount and the note.
 
-**Cause.** The nodes take every payment to the account for a sale, unless it is a refund. Nothing in an entry tells wages from a payment that a customer typed at the stall.
+**Cause.** The nodes took every payment to the account for a sale, unless it was a refund. Nothing in an entry tells wages from a payment that a customer typed at the stall.
 
-No fix has been built. These were considered:
+**Fix.** A sale is now a payment that answers a request, whose reference names a till. The nodes list no other payment to a till for staff, and no refund of one. The till can still settle any receipt that it is shown, and it drops the other lines that it had fetched.
+No block changes. But nodes of two releases must sign the same answers, so this begins with version 3 of the rules.
 
-| Option | The trouble |
+| Option | Why not |
 |---|---|
-| List only payments that name a till | The till would not see a typed payment whose receipt it had not scanned, so staff could not check or refund it. A standing order that pays a printed code would still show. |
-| Have batches and standing orders mark their entries as private | This looks right. It takes a new field of an entry, and must not change the terms of a batch that is run again across the change of rules. A single typed payment of wages would still show. |
+| Have batches and standing orders mark their entries as private | Wages that are typed, that an older program pays, or that were paid already would still show. |
+| List only what answers the requests of tills for staff | Staff could not check a payment of a code that the owner had printed. |
+| List every refund | Wages that were paid twice and refunded would show their amount. |
 
-**Test.** `TestAStaffTillDoesNotReadWagesThatItsAccountIsPaid`.
+**Cost.** A till for staff no longer lists a typed sale whose receipt it has not seen, and hears of no refund of a typed sale.
+Its statement cannot show that a typed receipt is old, so it doubts one that is dated over ten minutes away. That matters only if it is the account's oldest device, since the others doubt every typed receipt.
+A node looks up one spend for each refund on a page.
+
+**Tests.** `TestAStaffTillDoesNotReadWagesThatItsAccountIsPaid`, `TestAStaffTillHearsOfAPaymentThatNobodyAskedForOnlyByItsReceipt`, `TestAStaffTillsStatementHasEverySaleAndRefundInFullPages`, `TestATillForStaffSeesSalesAndRefundsButNoWages`, and two stories in `member/testdata/tills.txt`.

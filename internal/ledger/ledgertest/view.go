@@ -121,6 +121,13 @@ func (h history) tell(q *protocol.Query, views []protocol.SpendView) {
 	}
 }
 
+func (h history) whole() ledger.History {
+	return ledger.History{Statement: h.statement, Tell: func(q *protocol.Query, views []protocol.SpendView) error {
+		h.tell(q, views)
+		return nil
+	}}
+}
+
 // View answers a query for an account, its statement, spends, an update or the overview. One with no time is dated now.
 func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 	c.mu.Lock()
@@ -144,7 +151,7 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 	case protocol.QueryReference:
 		view.Reference, err = c.ledger.Reference(q)
 	case protocol.QueryStatement:
-		view.Statement, err = screen.Statement(q, c.history.statement)
+		view.Statement, err = screen.Statement(q, c.history.whole())
 	case protocol.QuerySpends:
 		view.Spends, err = c.ledger.Spends(q.Height, q.Spends)
 		c.history.tell(q, view.Spends)
@@ -157,7 +164,7 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		now.Height = c.ledger.Height()
 		err = c.ledger.Update(&now, view)
 		if c.history.tell(&now, view.Spends); q.Limit > 0 && err == nil {
-			view.Statement, err = screen.Statement(&now, c.history.statement)
+			view.Statement, err = screen.Statement(&now, c.history.whole())
 		}
 	}
 	screen.Apply(q, view)

@@ -1,0 +1,47 @@
+package sales
+
+import (
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// From version 3 of the rules, the statement of a till for staff lacks the payments that answer no request, since they may be wages.
+
+// hidesUnasked reports whether that holds for the statement that came with a view of the account.
+func (t *Table) hidesUnasked(h Heard) bool {
+	return h.Account != nil && h.Account.SalesOnly && t.Roster.CommitteeOf(h.Epoch).Rules >= 3
+}
+
+func (t *Table) isUnasked(s *Sale) bool {
+	return s.Kind == protocol.MovedBySpend && s.To == t.Account && NamedIn(&s.Entry) == 0
+}
+
+// dropUnasked removes, once, those that the till had fetched before. It keeps any whose receipt it was shown.
+func (t *Table) dropUnasked() {
+	done := append([]byte{theMemos}, "dropped unasked"...)
+	if t.store.Get(done) != nil {
+		return
+	}
+	for s := range t.all() {
+		if !t.isUnasked(s) || s.Has(Shown|Counted) {
+			continue
+		}
+		for _, refund := range slices.Collect(t.under(spendKey(byOriginal, s.SpendID)...)) {
+			if refund.From == t.Account && !refund.Has(Shown) {
+				t.remove(refund)
+			}
+		}
+		t.remove(s)
+	}
+	t.store.Put(done, []byte{1})
+}
+
+// mayBeOldAndHidden reports whether a receipt is such that a whole statement could have shown it to be no new payment.
+func (t *Table) mayBeOldAndHidden(s *Sale) bool {
+	if age := protocol.Period(t.Now) - protocol.Period(s.Time*1000); max(age, -age) <= ShowWithin || !t.isUnasked(s) {
+		return false
+	}
+	h := t.LastHeard()
+	return t.hidesUnasked(h) && s.GrantedAt <= h.Account.Time
+}
