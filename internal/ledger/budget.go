@@ -8,7 +8,7 @@ import "ferrowmere.coop/tallyline/protocol"
 //
 // Syncs and hand-ins are counted apart, or a cheat could keep its receipts out with its own syncs. So are an account's
 // devices, or a thief could hold up the member's others. Its lost devices share one device's rate, so an account adds
-// at most 6 * (128 + 32) + 4 bytes a second, where the runbook plans 1,585 for the whole ledger.
+// at most 6 * (128 + 32) + 13 bytes a second, where the runbook plans 1,585 for the whole ledger.
 const (
 	budgetBurst = 2 << 20 // over 40,000 spends with the longest references
 	// commandOverhead is for the block that a command may have to itself.
@@ -17,6 +17,9 @@ const (
 	// An account also has one budget for very long logs, of which a byte comes back each longLogByte. Only a full segment that
 	// is wholly new may use it. It takes over before the device's own is used up, which leaves that enough for the log's end.
 	longLogBurst, longLogByte, longLogFrom = 8 << 20, protocol.Period(250), budgetBurst * 7 / 8
+	// From version 3 a segment takes at most longLogSegment of it, so that it holds longLogSpends whatever their notes.
+	longLogSpends  = 300_000
+	longLogSegment = longLogBurst / (longLogSpends / protocol.MaxSegmentEntries)
 
 	// maxLoneSignatures is how many an order may have if it rests on one key. Such orders are bounded by their number, so they must be small.
 	maxLoneSignatures = 4
@@ -69,7 +72,11 @@ func (l *Ledger) charged(v *protocol.Verified) (b budget, longLogsPaid protocol.
 	a, size := l.accounts.at(d.account), uint32(len(v.Raw))+commandOverhead
 	b = a.budgetOf(d, l.now, l.devices.at)
 	if l.Rules() >= 2 && v.Sync != nil && v.Segment.Count == protocol.MaxSegmentEntries && v.Segment.First == d.tip+1 && b.used[kind]+size > longLogFrom {
-		if paid := max(a.longLogsPaid, l.now).Add(longLogByte * protocol.Period(size)); paid <= l.now.Add(longLogByte*longLogBurst) {
+		charge := size
+		if l.Rules() >= 3 {
+			charge = min(size, longLogSegment)
+		}
+		if paid := max(a.longLogsPaid, l.now).Add(longLogByte * protocol.Period(charge)); paid <= l.now.Add(longLogByte*longLogBurst) {
 			return b, paid, true
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -127,12 +126,21 @@ func TestLong_AnAccountsLostDevicesShareOneRate(t *testing.T) {
 }
 
 func TestALogThatIsOverTheBudgetIsOnlyDelayed(t *testing.T) {
+	for rules, spends := range map[int]p.Amount{2: 300_000, 3: 357_000} {
+		t.Run(fmt.Sprint("version ", rules), func(t *testing.T) {
+			underVersion(t, rules)
+			handOverWithDelays(t, spends)
+		})
+	}
+}
+
+func handOverWithDelays(t *testing.T, spends p.Amount) {
 	w := newWorld(t)
 	ada, shop := w.open(4000_00, 2), w.open(0, 0)
 	d := ada.phones[0]
 	d.sync(3600_00)
 	var delays int
-	for head := d.Segment(1, 0).Prev; w.view(shop.id).Balance < 3000_00; {
+	for head := d.Segment(1, 0).Prev; w.view(shop.id).Balance < spends; {
 		first := uint64(w.view(shop.id).Balance) + 1
 		entries := make([]p.Entry, p.MaxSegmentEntries)
 		for i := range entries {
@@ -173,18 +181,18 @@ func (w *world) handOverEndlessLog(d *phone, entry p.Entry) (confirmed uint64, b
 }
 
 func TestAVeryLongLogIsConfirmedAtOnceThoughItsNotesAreLong(t *testing.T) {
-	if knownbug.Shown(t, 2204, "payments were confirmed at once") {
-		return
-	}
 	w := newWorld(t)
-	ada, shop := w.open(20_000_00, 1), w.open(0, 0)
-	confirmed, _ := w.handOverEndlessLog(ada.phones[0], p.Entry{To: shop.id, Amount: 1, Extension: p.LongNote("wages for the third week, with ferry fares")})
-	if confirmed <= 250_000 {
-		t.Fatalf("only %d payments were confirmed at once", confirmed)
-	}
+	ada, shop := w.open(20_000_00, 2), w.open(0, 0)
+	wage := p.Entry{To: shop.id, Amount: 1, GrantedAt: w.now, Extension: p.LongNote("wages for the third week, with the ferry fares")}
+	confirmed, _ := w.handOverEndlessLog(ada.phones[0], wage)
+	require.InDelta(t, 325_000, confirmed, 25_000)
+	w.restart()
+	_, bytes := w.handOverEndlessLog(ada.phones[1], wage)
+	require.InDelta(t, 2<<20, bytes, 128<<10, "another device brings only its own budget")
 }
 
 func TestAnAccountHasOneBudgetForVeryLongLogs(t *testing.T) {
+	underVersion(t, 2)
 	w := newWorld(t)
 	ada, shop := w.open(20_000_00, 2), w.open(0, 0)
 	sale := p.Entry{To: shop.id, Amount: 1, Ref: "till-12345-eKq3x9TbwB7K/0.01"}

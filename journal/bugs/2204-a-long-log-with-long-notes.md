@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: a model that tested the core.
 
@@ -9,6 +9,8 @@ Nothing is lost. By arithmetic the rest are confirmed at two a second, and the d
 
 **Cause.** The budgets come to 10 MiB, which is 300,000 entries only at 35 bytes each. One with a long note takes 57.
 
-**Fix.** None has been tried. Version 3 could allow 20 MiB, which also doubles what any member can add to every archive at once.
+**Fix.** Under version 3, a full segment takes at most a 200th of the account's budget for long logs. So that budget holds 300,000 payments, whatever their notes. Raising it to 20 MiB would have given as much room to logs that do not need it.
 
-**Test.** `TestAVeryLongLogIsConfirmedAtOnceThoughItsNotesAreLong`, in `internal/ledger`, is expected to fail.
+**Cost.** With the largest entries, that budget lets an account add about 25 MB to every archive at once, where it allowed 8 MiB. It still takes 24 days to come back.
+
+**Test.** `TestAVeryLongLogIsConfirmedAtOnceThoughItsNotesAreLong`, in `internal/ledger`.
