@@ -88,6 +88,10 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 		}
 	case "lists":
 		say(len(w.search(p, slices.Contains(s, "online"))))
+	case "waits":
+		for _, q := range fixture.Must(d.Unsettled()) {
+			say(cmp.Or(q.Waits, "nothing"))
+		}
 	case "owes":
 		for _, bill := range fixture.Must(device.FromTable(d, (*sales.Table).OpenBills)) {
 			say(bill.Due - bill.Excess)

@@ -169,6 +169,13 @@ func (w *world) play(s step) string {
 		w.backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
 		w.backup.Pass(time.Second)
 		w.live = w.backup
+	case "make-good":
+		p := w.receipts[s[1]]
+		a := protocol.Action{Kind: protocol.MakeGood, To: p.Payment.Entry.To, Amount: cmp.Or(s.amount(), p.Payment.Entry.Amount), Spend: p.Payment.ID(), Displaced: true}
+		if slices.Contains(s, "from") {
+			a.Kind, a.Account = protocol.ChargePayer, w.accounts[s.after("from")]
+		}
+		w.order(a)
 	case "balance":
 		return w.live.Account(w.accounts[s[1]]).Balance.String()
 	default:

@@ -128,6 +128,7 @@ func (t *Table) partsOf(to protocol.AccountID, ref string) (parts []part) {
 	own := t.unlisted(word, func(e *protocol.Entry) bool { return strings.HasPrefix(e.Ref, ref) })
 	for _, s := range slices.AppendSeq(slices.Collect(own), t.billed(to, ref)) {
 		if first, due, round := splitRef(s.Ref); first == ref && s.To == to && !s.isRefund() {
+			s = t.forItsBill(s)
 			v := t.judge(s)
 			parts = append(parts, part{s, v.Progress, !v.Listed && s.Has(Shown) && t.received(s).Anonymous(), s.Amount, due, round})
 		}
@@ -328,6 +329,7 @@ func (t *Table) Count(ref string, told func(*Sale) bool) (before bool, taken []s
 	taken = []string{}
 	for _, p := range t.income(FirstRef(ref)) {
 		if s := p.Sale; told(s) {
+			s = cmp.Or(t.get(s.Key), s) // as it is stored; see forItsBill
 			if before = before || s.Has(Counted); s.Has(Shown) {
 				taken = append(taken, s.ID())
 			}

@@ -87,6 +87,9 @@ func (r Received) Problem() error {
 
 // NotPaid words the refusal of a receipt. payer is 0 if it is not known.
 func NotPaid(why protocol.Code, amount protocol.Amount, payer protocol.AccountID, spend protocol.SpendID) error {
+	if why == wasMadeGood {
+		return protocol.Errorf(AlreadyReceived, "the stewards have made payment %s good, so its receipt is no new payment", spendName(spend))
+	}
 	from := "an account that its receipt does not prove"
 	if payer != 0 {
 		from = "account " + payer.String()

@@ -183,9 +183,10 @@ func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 			news = append(news, t.received(s))
 		case fate != protocol.OK:
 			known := s.Answer.Fate == fate
-			if t.change(s, func() { t.decide(s, q, Answer{Fate: fate, Stamp: a.Stamp, At: a.At}) }); !known {
+			if t.change(s, func() { t.decide(s, q, Answer{Fate: fate, Stamp: a.Stamp, At: a.At}) }); !t.settleMadeGood(s) && !known {
 				news = append(news, t.received(s))
 			}
+		case t.settleMadeGood(s):
 		case s.Receipt.Completed == q.completed:
 			t.change(s, func() {
 				if s.Answer.Waits = q.Waits; q.Waits == NeedsRest { // the last stretch marks the place, and the others leave their room

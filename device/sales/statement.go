@@ -255,14 +255,7 @@ func (t *Table) otherIn(s *Sale) protocol.AccountID {
 
 // merge adds a line's facts to the row of its payment, or else makes that row and returns true.
 func (t *Table) merge(line *Sale) (added bool) {
-	if line.Kind == protocol.MovedByMakingGood && line.To == t.Account {
-		id, _ := protocol.ParseSpend(line.Ref)
-		for s := range t.under(spendKey(byNumber, id)...) {
-			if !t.judge(s).Listed {
-				t.change(s, func() { s.Marks, s.Line = s.Marks&^Listed|MadeGood, line.Line })
-			}
-		}
-	}
+	defer t.noteMadeGood(line)
 	s := t.find(line)
 	if s == nil {
 		t.add(line)

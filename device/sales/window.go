@@ -76,7 +76,9 @@ func (t *Table) awaitsOriginal(row []byte) bool {
 // forget drops a settled row, with the other parts of its bill and their refunds, unless some of that is still needed.
 func (t *Table) forget(s *Sale) {
 	all, ref := []*Sale{s}, FirstRef(s.Ref)
-	if s.isRefund() {
+	if t.standsIn(s) {
+		return // only it says how much of that sale's bill is paid
+	} else if s.isRefund() {
 		for original := range t.under(spendKey(byNumber, s.Refund)...) {
 			if original.To == s.From && !original.isRefund() {
 				t.forget(original) // it goes with that

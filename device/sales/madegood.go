@@ -1,0 +1,76 @@
+package sales
+
+import "ferrowmere.coop/tallyline/protocol"
+
+// The stewards can pay for a sale whose spend the ledger has not paid. That line of the statement counts
+// in the takings, in the sale's place. It names no bill, so the sale still stands for it there.
+
+// wasMadeGood is the reason of such a sale.
+const wasMadeGood = protocol.Code(protocol.MovedByMakingGood)
+
+// noteMadeGood marks the sales that a line of the table makes good, if any.
+func (t *Table) noteMadeGood(line *Sale) {
+	if line.Kind != protocol.MovedByMakingGood || line.To != t.Account {
+		return
+	}
+	id, _ := protocol.ParseSpend(line.Ref)
+	for s := range t.under(spendKey(byNumber, id)...) {
+		if !t.judge(s).Listed {
+			t.change(s, func() { s.Marks, s.Line = s.Marks&^Listed|MadeGood, line.Line })
+			t.settleMadeGood(s)
+		}
+	}
+}
+
+// standIn returns the row that has made a sale good, or nil.
+func (t *Table) standIn(s *Sale) *Sale {
+	if s.Has(MadeGood) && t.judge(s).Why == wasMadeGood {
+		for line := range t.under(keyOf(byNumber, 0, s.Line.Stamp.Height)...) {
+			if line.Kind == protocol.MovedByMakingGood && line.To == t.Account && line.Ref == spendName(s.SpendID) {
+				return line
+			}
+		}
+	}
+	return nil
+}
+
+// standsIn reports whether a row has made good a sale that the table still has.
+func (t *Table) standsIn(line *Sale) bool {
+	if line.Kind == protocol.MovedByMakingGood {
+		id, _ := protocol.ParseSpend(line.Ref)
+		for s := range t.under(spendKey(byNumber, id)...) {
+			if s.Has(MadeGood) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// forItsBill returns a sale as its bill counts it: confirmed, for as much as was made good. A receipt that may be
+// forged could have the number of another sale, so it is left as it is.
+func (t *Table) forItsBill(s *Sale) *Sale {
+	line, v := t.standIn(s), t.judge(s)
+	if line == nil || v.Unproven || v.Receipt.Why == Forged || v.Receipt.Why == protocol.UnknownDevice {
+		return s
+	}
+	paid := *s
+	paid.Marks, paid.Amount = s.Marks&^MadeGood|Listed, min(s.Amount, line.Amount)
+	return &paid
+}
+
+// settleMadeGood takes in that a sale has been made good, and reports whether that was in full. Nothing is then amiss for the seller.
+// The receipt is still handed in if the cooperative has paid, since it gets its money back when the spend is confirmed.
+func (t *Table) settleMadeGood(s *Sale) bool {
+	line := t.standIn(s)
+	if line == nil || line.Amount < s.Amount {
+		return false
+	}
+	t.change(s, func() {
+		if v := t.judge(s); v.Open && !v.Unproven && line.From != protocol.Reserve {
+			s.Answer = Answer{Fate: wasMadeGood, Stamp: line.Line.Stamp, At: line.Line.At}
+		}
+		s.Answer.Waits, s.Marks = protocol.OK, s.Marks|Noticed
+	})
+	return true
+}
