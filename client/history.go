@@ -51,7 +51,7 @@ func (c *Client) ReadNews(ctx context.Context, d *device.Device) error {
 	if err != nil {
 		return err
 	} else if status.Stopped != protocol.OK {
-		return device.Stop(status.Stopped)
+		return status.Stop()
 	} else if lossSince(c.Roster(), d.Certificate()) || lossSince(d.Roster(), d.Certificate()) {
 		return protocol.RolledBack.Err()
 	}

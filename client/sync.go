@@ -79,7 +79,7 @@ func (x *exchange) request(ask func() (device.Offer, error)) (Synced, *protocol.
 		if synced.Stopped == protocol.Lost { // a stopped copy asks for no refill, so the verdict does not say that it is lost
 			synced.Refusal = cmp.Or(synced.Refusal, protocol.Lost)
 		} else if err == nil {
-			err = device.Stop(synced.Stopped)
+			err = synced.Stop()
 		}
 		// Ask again if the device has just surrendered a held grant, or if the grant expired or was withdrawn on its way.
 		again := synced.Refusal == protocol.Held || synced.Refusal == protocol.StaleRequest ||

@@ -40,7 +40,15 @@ const (
 	ShowWithin = sales.ShowWithin
 )
 
-// Stop explains a Status.Stopped. It is nil for a device that is in use.
+// Stop says why the device has stopped, and what to do. It is nil for one that is in use.
+func (s Status) Stop() error {
+	if s.Dropped {
+		return ErrDropped
+	}
+	return Stop(s.Stopped)
+}
+
+// Stop explains a Status.Stopped alone, which does not tell a dropped device from a stranded one.
 func Stop(why protocol.Code) error {
 	for _, err := range stoppedBy {
 		if protocol.CodeOf(err) == why {
@@ -63,7 +71,7 @@ var (
 	errRestoredCopy = protocol.Errorf(RestoredCopy,
 		"this device was copied or restored from a backup, so it has stopped paying; retire it, and add a new device")
 	errStranded = protocol.Errorf(Stranded,
-		"the committee has lost payments that it had confirmed to this device, or the device itself, which therefore cannot go on; it has done nothing wrong: add it again with the account's recovery key; only if that fails, keep it for the stewards, retire it and add a new device")
+		"the committee has lost payments that it had confirmed to this device, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
 	errNotItsRefund = protocol.Errorf(NotItsRefund,
 		"only one device may refund a payment, and it is not this one as far as it knows: use the one that asked for it, or else the account's oldest that can pay; if that device is gone, look in the statement for an earlier refund, and make a plain payment")
 	errHistoryLacks   = protocol.Errorf(HistoryLacks, "nothing was paid: this device may have paid this already, and its history is not whole; sync first, and if that does not help, look in the statement and make a plain payment")

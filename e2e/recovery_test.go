@@ -137,6 +137,7 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 
 	w.says(w.refused("stranded", "sync --device mill").Message, "it has done nothing wrong")
 	w.says(w.text("status --device mill"), "has lost payments that it had confirmed", "keep it for the stewards")
+	w.equal("a device that is still enrolled is told to be added again", strings.Contains(w.text("status --device mill"), "add it again"), false)
 	w.do("sync --device shop")
 	w.says(w.refused("lost_grant", "receive --device shop %s", onLostGrant).Message, "gone on without the payer's grant", "must not pay again")
 }
@@ -307,6 +308,9 @@ func TestLong_ALostMemberGetsHerNumbersBackWithWhatWasPaidToThem(t *testing.T) {
 	w.do("device add CHARTER --recovery shop-recovery.key --device spare")
 	w.equal("a device that had never paid still can", w.do("sync --device spare").Remaining > 0, true)
 	w.says(w.refused("stranded", "sync --device zoe").Message, "tallyline device add")
+	advice := w.text("status --device zoe")
+	w.says(advice, "Stopped: the committee has lost the records in which this device was added", "tallyline device add")
+	w.equal("a device that can be added again is told to retire", strings.Contains(advice, "retire"), false)
 	w.do("device add CHARTER --recovery zoe-again.key --device zoe")
 	w.equal("her last entry confirmed", w.do("sync --device zoe").Confirmed, 1)
 	w.equal("her balance", w.do("balance --device zoe").Balance, 400)

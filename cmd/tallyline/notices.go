@@ -21,13 +21,16 @@ type notices struct {
 	Notices []device.Notice `json:"notices,omitempty"`
 	// Overdue standing orders are told of until they are paid or cancelled.
 	Overdue []sales.Standing `json:"standing_unpaid,omitempty"`
+
+	isDropped bool // which DeviceStopped does not say
 }
 
 // noticesOf has no error, for the command has done its work by now, and the device keeps what is not shown.
 func noticesOf(d *device.Device) notices {
 	list, _ := d.Notices()
 	orders, _ := member.Account{Device: d}.Standing()
-	return notices{list, slices.DeleteFunc(orders, func(s sales.Standing) bool { return s.Due == 0 })}
+	status, _ := d.Status()
+	return notices{list, slices.DeleteFunc(orders, func(s sales.Standing) bool { return s.Due == 0 }), status.Dropped}
 }
 
 var whyGivenBack = map[protocol.Code]string{
@@ -44,11 +47,13 @@ var whyGivenBack = map[protocol.Code]string{
 var whatIsUndone = map[protocol.ActionKind]string{
 	protocol.ReportLost:      "a device that was retired or reported lost can read and pay again. Report it lost again",
 	protocol.ReplaceRecovery: "an earlier recovery key may work again. Unless you have replaced it since, do that again",
+	protocol.CapDevice:       "a device can pay more than its last cap. Cap it again",
 	protocol.Pause:           "the account is no longer paused. Pause it again if it should be",
 }
 
 func (n notices) print(w io.Writer) {
 	printOverdue(w, n.Overdue)
+	dropped := n.isDropped
 	for _, n := range n.Notices {
 		switch n.Kind {
 		case device.GaveBack:
@@ -58,7 +63,7 @@ func (n notices) print(w io.Writer) {
 		case device.ReceiptRefused:
 			fmt.Fprintf(w, "Refused: %v.\n", n.Problem())
 		case device.DeviceStopped:
-			fmt.Fprintf(w, "Stopped: %v.\n", device.Stop(n.Why))
+			fmt.Fprintf(w, "Stopped: %v.\n", device.Status{Stopped: n.Why, Dropped: dropped && n.Why == device.Stranded}.Stop())
 		case device.OrderUndone:
 			fmt.Fprintf(w, "Warning: the committee has lost records, so %s.\n", whatIsUndone[protocol.ActionKind(n.Why)])
 		case device.ListUnreadable:

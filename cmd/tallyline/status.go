@@ -33,13 +33,15 @@ type status struct {
 	SlowHours      int  `json:"clock_slow_hours,omitzero"`
 	Outdated       bool `json:"outdated,omitzero"`
 	notices
+
+	stop error
 }
 
 func statusOf(s device.Status) status {
 	view := status{
 		Account: s.Account, Device: s.Device, Saved: s.Saved, Confirmed: s.Confirmed,
 		Remaining: s.Remaining, Expired: s.Expired, Waiting: s.Waiting, Stopped: s.Stopped, Online: s.Online,
-		MayHaveExpired: s.MayHaveExpired, SlowHours: int(s.Slow.Hours()), Outdated: s.Outdated,
+		MayHaveExpired: s.MayHaveExpired, SlowHours: int(s.Slow.Hours()), Outdated: s.Outdated, stop: s.Stop(),
 	}
 	if s.Want != device.Automatic {
 		view.Want = &s.Want
@@ -53,7 +55,7 @@ func statusOf(s device.Status) status {
 func (s status) grant() string {
 	switch {
 	case s.Stopped != protocol.OK:
-		return fmt.Sprintf("It pays no more: %v.", device.Stop(s.Stopped))
+		return fmt.Sprintf("It pays no more: %v.", s.stop)
 	case s.Expires == nil:
 		return "This device has no grant; a sync asks for one."
 	case s.Expired:

@@ -202,7 +202,7 @@ func (w *Wallet) CheckInvitation(ctx context.Context, k Key) (None, error) {
 func (w *Wallet) NewSheet(ctx context.Context, k Key) (None, error) {
 	invitation, err := k.parse()
 	status, statusErr := w.device.Status()
-	if err := cmp.Or(err, statusErr, device.Stop(status.Stopped)); err != nil {
+	if err := cmp.Or(err, statusErr, status.Stop()); err != nil {
 		return None{}, err
 	}
 	if invitation.Account != status.Account {

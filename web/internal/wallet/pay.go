@@ -218,7 +218,7 @@ func (w *Wallet) Prepare(ctx context.Context, d Draft) (Gap, error) {
 	view, unread := w.readAccount(ctx)
 	view = cmp.Or(view, heard.Account) // with no signal, the last view will do
 	gap := client.GapOf(status, view, d.Amount, w.config.Now())
-	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, view)}, cmp.Or(statusErr, device.Stop(status.Stopped))
+	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, view)}, cmp.Or(statusErr, status.Stop())
 }
 
 // Paid is a payment that is saved, with all that the page needs to show it if the storage fails next.
