@@ -11,6 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -28,11 +29,12 @@ func TestAMemberIsToldOnceOfEachSafeguardThatAnAcceptedLossHasUndone(t *testing.
 		for _, a := range []protocol.Action{
 			{Kind: protocol.ReportLost, Device: w.phones["stolen"].Device.Identity().Device},
 			{Kind: protocol.ReplaceRecovery, Key: fixture.Public("new sheet")}, {Kind: protocol.Pause},
+			{Kind: protocol.CapDevice, Device: w.phones["phone"].Device.Identity().Device, Amount: 5_00},
 		} {
 			a.Account = w.accounts["ana"]
 			w.order(a)
 		}
-		want := map[bool]string{true: "undone report_lost undone replace_recovery undone pause"}[lost]
+		want := map[bool]string{true: "undone report_lost undone replace_recovery undone pause undone cap_device"}[lost]
 		require.Equal(t, want, play("phone syncs", "restore", "phone syncs", "phone syncs", "phone warns"))
 		w.live.Order(protocol.Action{Kind: protocol.ReplaceRecovery, Account: w.accounts["ana"], Key: fixture.Public("third sheet")})
 		require.Empty(t, play("phone dismisses", "phone syncs", "phone warns"))
@@ -56,6 +58,7 @@ func TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn(t *testing.T) {
 		ana, stolen, sheet := w.accounts["ana"], w.phones["stolen"].Device.Identity().Device, fixture.Public("new sheet")
 		w.order(protocol.Action{Kind: protocol.ReplaceRecovery, Account: ana, Key: sheet})
 		w.order(protocol.Action{Kind: protocol.Pause, Account: ana})
+		w.order(protocol.Action{Kind: protocol.CapDevice, Account: ana, Device: w.phones["tablet"].Device.Identity().Device, Amount: 5_00})
 		added := w.order(protocol.Action{Kind: protocol.AddDevice, Account: ana, Key: fixture.Public("successor"), Replaces: []protocol.DeviceID{stolen}})
 		d := w.phones["tablet"].Device
 		if witness == "successor" {
@@ -71,9 +74,26 @@ func TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn(t *testing.T) {
 		require.Equal(t, map[string]error{"successor": device.ErrDropped}[witness], err)
 		now := w.live.Account(ana)
 		require.Equal(t, []any{true, false, true, sheet}, []any{now.Devices[0].Lost, now.Devices[1].Lost, now.Paused, now.Recovery}, witness)
+		require.Equal(t, protocol.Amount(5_00), now.Devices[1].Cap)
 		w.play(step{"stolen", "syncs"})
 		require.Equal(t, protocol.Lost, fixture.Must(w.phones["stolen"].Device.Status()).Stopped)
 		require.False(t, slices.ContainsFunc(fixture.Must(d.Notices()), func(n device.Notice) bool { return n.Kind == device.OrderUndone }))
 		require.Nil(t, fixture.Must(d.LostWitness()))
+	}
+}
+
+func TestAStolenDeviceWinsNothingAfterALossThoughItIsTheFirstToSync(t *testing.T) {
+	if knownbug.Shown(t, 2451, "the stolen device can pay") {
+		return
+	}
+	w := newWorld(t)
+	w.play(strings.Fields("open ana 100.00 stolen tablet"))
+	w.play(step{"backup"})
+	w.order(protocol.Action{Kind: protocol.ReportLost, Account: w.accounts["ana"], Device: w.phones["stolen"].Device.Identity().Device})
+	w.play(step{"tablet", "syncs"})
+	w.goOnFromBackup()
+	w.play(step{"stolen", "syncs"})
+	if left := fixture.Must(w.phones["stolen"].Device.Status()).Remaining; left > 0 {
+		t.Errorf("the stolen device can pay %s", left)
 	}
 }

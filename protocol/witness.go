@@ -87,11 +87,17 @@ func (v *AccountView) SafeguardsLacking(other *AccountView) (kinds []ActionKind)
 	if v.Paused && !other.Paused {
 		kinds = append(kinds, Pause)
 	}
+	isUncapped := func(d DeviceView) bool {
+		return !d.Lost && !other.SalesOnly && slices.ContainsFunc(v.Devices, func(was DeviceView) bool { return !was.Lost && was.Cap < d.Cap && was.Device == d.Device })
+	}
+	if slices.ContainsFunc(other.Devices, isUncapped) {
+		kinds = append(kinds, CapDevice)
+	}
 	return kinds
 }
 
 func witnessField(a *Action, c *codec.Codec) { c.Bytes((*[]byte)(&a.Witness), MaxWitnessBytes) }
 
 func sayRestoring(a *Action) Sentence {
-	return Sentence{"give ", a.Account, " back the recovery key, the pause and the reports of lost devices that an accepted loss has undone, on the proof whose bytes hash to ", digest(a.Witness)}
+	return Sentence{"give ", a.Account, " back the recovery key, the pause, the caps and the reports of lost devices that an accepted loss has undone, on the proof whose bytes hash to ", digest(a.Witness)}
 }

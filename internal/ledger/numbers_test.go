@@ -9,6 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -173,4 +174,15 @@ func TestADeviceRegainsItsNumberOnlyWithItsStandingAndTheRecoveryKey(t *testing.
 	devices := kept.Account(1).Devices
 	require.Equal(t, []p.DeviceID{id, later}, []p.DeviceID{devices[0].Device, devices[1].Device})
 	equal(t, kept.Confirm(sync).Result.Code, p.OK)
+}
+
+func TestNodesThatGoOnFromOldDisksGiveNoNumberAgain(t *testing.T) {
+	if knownbug.Shown(t, 2450, "has the lost member's number") {
+		return
+	}
+	lost, kept := newWorld(t), newWorld(t)
+	ana, newcomer := lost.open(100, 1), kept.open(50, 1)
+	if kept.skipNumbers(); newcomer.id == ana.id {
+		t.Error("the newcomer has the lost member's number")
+	}
 }

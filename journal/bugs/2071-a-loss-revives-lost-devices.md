@@ -21,6 +21,6 @@ At first the first witness decided the key. A model that tested the fix showed t
 
 **Cost.** A device keeps up to 32 KiB more, and usually about 1 KiB.
 
-**Left.** The thief's keys work from the recovery until such a device syncs, and what the thief does meanwhile stands. Nothing is restored if no device of this release had read an update since the lost order. Under version 2, or if the recovery replaces a node that signed the witness, there is only the notice. A lost cap or suspension must be ordered again.
+A witness also restores a cap. The time before any witness comes is [bug 2451](2451-a-thief-is-back-until-a-witness-syncs.md).
 
 **Test.** `TestLong_AThiefIsShutOutAgainOnceTheNewPhoneHasSyncedAfterALoss`, `TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn`, `TestAWitnessRestoresOnlyWhatALossHasUndone` and `TestAWitnessCountsOnlyAfterALossAndWhileEnoughOfItsSignersServe`.

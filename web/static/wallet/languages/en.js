@@ -121,7 +121,7 @@ export default {
     unproven: (amount) => `The payment of ${amount} will not arrive. Its receipt does not prove who made it.`,
     unreadable: "This device cannot read some of its records. Your balance is not affected, but a note may be missing, or a receipt that is not confirmed yet. For a while, it cannot tell whether some receipts are new.",
     undone: (what) => `The cooperative has lost some records, so ${what}.`,
-    undid: { report_lost: "a device that was removed from your account can use it again. Report it lost again", replace_recovery: "an earlier recovery sheet may work again. Unless you have replaced it since, do that again", pause: "your account is no longer paused. Pause it again if it should be" },
+    undid: { report_lost: "a device that was removed from your account can use it again. Report it lost again", replace_recovery: "an earlier recovery sheet may work again. Unless you have replaced it since, do that again", pause: "your account is no longer paused. Pause it again if it should be", cap_device: "a device can pay more each day than you last allowed. Set that again" },
     seen: "Got it",
     update: "A new version is ready.",
     outdated: "The cooperative uses a newer version of this wallet. You can go on paying from this device. Open the wallet with signal to update it.",

@@ -121,7 +121,7 @@ export default {
     unproven: (amount) => `El pago de ${amount} no va a llegar. Su recibo no demuestra quién lo hizo.`,
     unreadable: "Este dispositivo no puede leer algunos de sus registros. Tu saldo no se ve afectado, pero puede faltar un concepto, o un recibo aún sin confirmar. Durante un tiempo, no podrá saber si algunos recibos son nuevos.",
     undone: (what) => `La cooperativa ha perdido algunos registros, así que ${what}.`,
-    undid: { report_lost: "un dispositivo que se quitó de tu cuenta puede usarla de nuevo. Vuelve a darlo por perdido", replace_recovery: "una hoja de recuperación anterior puede volver a servir. Si no la has cambiado desde entonces, hazlo otra vez", pause: "tu cuenta ya no está en pausa. Vuelve a pausarla si hace falta" },
+    undid: { report_lost: "un dispositivo que se quitó de tu cuenta puede usarla de nuevo. Vuelve a darlo por perdido", replace_recovery: "una hoja de recuperación anterior puede volver a servir. Si no la has cambiado desde entonces, hazlo otra vez", pause: "tu cuenta ya no está en pausa. Vuelve a pausarla si hace falta", cap_device: "un dispositivo puede pagar al día más de lo que fijaste. Vuelve a fijarlo" },
     seen: "Entendido",
     update: "Hay una versión nueva.",
     outdated: "La cooperativa usa una versión más nueva de esta cartera. Puedes seguir pagando desde este dispositivo. Ábrela con señal para actualizarla.",
