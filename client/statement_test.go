@@ -77,7 +77,7 @@ func TestABookmarkGivesEachLineOnceOrIsRefusedWhoeverReadsOn(t *testing.T) {
 	key, office, till, buyer := n.openEmpty(false), n.blank(), n.blank(), n.newMember(1000)
 	require.NoError(t, n.client().Enrol(n.soon(), office.Device, key.Account, NewDevice{}, key.Private()))
 	require.NoError(t, n.client().Enrol(n.soon(), till.Device, key.Account, NewDevice{ReceiveOnly: true}, key.Private()))
-	buyer.pay(office, 5)
+	fixture.Must(buyer.Pay(device.Bill{To: key.Account, Amount: 5, Ref: fmt.Sprint(protocol.TillPrefix, till.Identity().Device)}))
 	buyer.sync()
 	office.sync()
 	office.pay(buyer, 2) // A till for staff is not shown this, but is shown the refund in the same block.

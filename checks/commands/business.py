@@ -169,19 +169,20 @@ class Story(tills.Story):
             yield f"run again, the appointment says {said}, and its key then reads {read}"
 
     def staff_till(self) -> Iterator[str]:
-        """An account pays wages and makes a sale, and its till for staff then asks for all that it can."""
+        """An account pays wages, is paid some and makes a sale, and its till for staff then asks for all that it can."""
         w, (shop, recovery), customer = self.w, self.open(500_00), self.payer()[1]
         office, staff = self.add_device(shop, recovery)[0], ["--device", self.fresh("staff") + "x"]
         w.must(["device", "add", *recovery, *staff, "--receive-only"])
         w.must(["pay", "--device", office, self.bystander, "77.31", "--ref", "secret wages", "--fetch"])
-        self.spend(customer, shop, 4_20)
+        w.must(["pay", "--device", customer, w.must(["request", "--device", office, "4.20"])["request"], "--fetch"])
+        w.must(["pay", "--device", customer, shop, "3.17", "--ref", "secret wages", "--fetch"])
         with self.weather():
             for folder in office, customer:
                 self.insist(["sync", "--device", folder])
             self.insist(["sync", *staff])
         told = {what: w.run([what, *staff]) for what in ("sync", "status", "payments", "balance", "statement")}
         if [line["amount"] for line in told["statement"].get("entries") or ()] != [4_20] or "error" not in told["balance"] or re.search(
-                r"secret wages|: -?(7731|7311)\b", json.dumps(told)):
+                r"secret wages|: -?(7731|6994)\b", json.dumps(told)):
             yield f"a till for staff was told {told}"
         if "error" not in (said := w.run(["pay", *staff, self.bystander, "1", "--fetch"])):
             yield f"a till for staff could pay: {said}"
