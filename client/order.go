@@ -156,11 +156,24 @@ const MaxDrafts = 8
 // An order that is superseded is drafted again: its giver is still here, and so has the last word. See MayDraftAgain.
 // So is a repeat of the dues that expired on its way, for it has voided no earlier order.
 func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
-	return c.orderUnlessLoss(ctx, math.MaxUint32, action, keys...)
+	return c.orderUnlessLoss(ctx, math.MaxUint32, nil, action, keys...)
+}
+
+// OrderFrom is Order for one that is given on a device, which may be nil. If the order reports that device lost, the device first resigns its turns.
+func (c *Client) OrderFrom(ctx context.Context, d *device.Device, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
+	return c.orderUnlessLoss(ctx, math.MaxUint32, d, action, keys...)
+}
+
+// ResignFor has a device, which may be nil, resign its turns if an order reports it lost.
+func ResignFor(d *device.Device, order *protocol.Order) error {
+	if d == nil || order.Action.Kind != protocol.ReportLost || order.Action.Device != d.Identity().Device {
+		return nil
+	}
+	return d.Resign(order.Expires)
 }
 
 // orderUnlessLoss is Order for an action that rests on what was confirmed in an epoch. It is not given after a loss since.
-func (c *Client) orderUnlessLoss(ctx context.Context, since uint32, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
+func (c *Client) orderUnlessLoss(ctx context.Context, since uint32, d *device.Device, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
 	now, err := c.RecentWithin(ctx, cmp.Or(c.options.OrderPatience, orderPatience))
 	if err != nil {
 		return protocol.Result{}, err
@@ -173,6 +186,9 @@ func (c *Client) orderUnlessLoss(ctx context.Context, since uint32, action proto
 		}
 		order := protocol.NewOrder(action, now.Time.Add(OrderLife))
 		order.Seen = c.Roster().PointOf(now)
+		if err := ResignFor(d, order); err != nil {
+			return protocol.Result{}, err
+		}
 		for _, key := range keys {
 			order.Sign(c.Roster().Ledger, key)
 		}

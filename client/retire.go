@@ -94,11 +94,8 @@ func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, bef
 func (c *Client) retire(ctx context.Context, d *device.Device, since uint32, before device.Status) error {
 	// The device is reported lost before it surrenders, or another process's sync could win a new grant in between.
 	// NotAllowed means that it has been reported lost already.
-	if err := d.Resign(); err != nil {
-		return err
-	}
 	id := d.Identity()
-	_, err := c.orderUnlessLoss(ctx, since, protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key)
+	_, err := c.orderUnlessLoss(ctx, since, d, protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key)
 	if err != nil && protocol.CodeOf(err) != protocol.NotAllowed {
 		return err
 	}

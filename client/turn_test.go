@@ -1,13 +1,18 @@
 package client_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func TestATillThatLosesItsHistoryKeepsItsOwnSalesAndTakesNoneOfTheOldTills(t *testing.T) {
@@ -50,4 +55,38 @@ func TestATillKeepsItsTurnThoughItsDiskFailsAsItReadsItsAccount(t *testing.T) {
 	disk.left.Store(1)
 	require.ErrorIs(t, d.KeepAccount(view), errDisk)
 	require.True(t, calledGood(till.show(customer.pay(till.member, 5_00))))
+}
+
+func TestADeviceTakesNoTypedPaymentWhileItsRetirementCanStillLand(t *testing.T) {
+	for _, lands := range []bool{true, false} {
+		n := newNetwork(t)
+		tills, customer := n.openCounters(1000_00, 2), n.newMember(1000_00)
+		old, next := tills[0], tills[1]
+		var held atomic.Pointer[[]byte]
+		ctx, giveUp := context.WithCancel(n.soon())
+		nodes := clienttest.Nodes{Committee: n.Committee, Link: func(_ context.Context, _ protocol.Node, message []byte, deliver func()) error {
+			if command, err := protocol.DecodeCommand(n.Founding.Ledger, message); err == nil && command.Order != nil {
+				held.Store(&message)
+				giveUp()
+				return context.Canceled
+			}
+			deliver()
+			return nil
+		}}
+		require.Error(t, New(n.Founding, nodes, Options{Patience: time.Hour}).Retire(ctx, old.Device))
+		giveUp()
+		n.Pass(OrderLife.Std() - time.Hour)
+		old.visit()
+		if lands {
+			require.Equal(t, protocol.OK, n.Confirm(*held.Load()).Result.Code)
+		} else {
+			n.Pass(2 * time.Hour)
+			old.visit()
+		}
+		next.visit()
+		n.Pass(time.Minute)
+		customer.sync()
+		receipt := customer.pay(old.member, 25_00)
+		require.Equal(t, []bool{!lands, lands}, []bool{calledGood(old.show(receipt)), calledGood(next.show(receipt))})
+	}
 }

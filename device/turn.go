@@ -10,6 +10,7 @@ import (
 type Turn struct {
 	Begun bool `json:"begun,omitzero"`
 	// Since is a certified time by which the devices that came before it were gone, or 0 if there were none.
+	// If the turn has not begun, it is the time until which the device has resigned, if it has.
 	Since protocol.Time `json:"since,omitzero"`
 }
 
@@ -30,6 +31,9 @@ func (s *state) ownTurns() *turns { return cmp.Or(s.turns, &turns{}) }
 // keepTurns takes in a certified view of the device's account.
 func (d *Device) keepTurns(view *protocol.AccountView) {
 	old := d.ownTurns()
+	if !old.Takes.Begun && view.Time <= old.Takes.Since {
+		return
+	}
 	now := turns{
 		Takes:   turnOf(d.Device, view, old.Takes, func(protocol.DeviceView) bool { return true }),
 		Refunds: turnOf(d.Device, view, old.Refunds, func(v protocol.DeviceView) bool { return !v.ReceiveOnly }),
@@ -82,13 +86,16 @@ func (d *Device) hasTurn(turn Turn, grantedAt protocol.Time, view *protocol.Acco
 	return turn.covers(grantedAt)
 }
 
-// Resign gives up the device's turns until it next reads its account. It must, before it reports itself lost, since its successor then does not wait.
-func (d *Device) Resign() error {
+// Resign gives up the device's turns until it reads its account after a time. Before it signs an order that reports
+// it lost, it must resign until that expires, since its successor does not wait, and the order may be carried out unheard.
+func (d *Device) Resign(until protocol.Time) error {
 	return d.do(func() error {
-		if d.turns != nil {
-			d.turns = &turns{Height: d.turns.Height, Time: d.turns.Time}
-			d.unsaved = d.turns.appendPart(d.unsaved)
+		old := d.ownTurns()
+		if !old.Takes.Begun {
+			until = max(until, old.Takes.Since)
 		}
+		d.turns = &turns{Takes: Turn{Since: until}, Height: old.Height, Time: old.Time}
+		d.unsaved = d.turns.appendPart(d.unsaved)
 		return nil
 	})
 }

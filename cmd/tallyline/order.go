@@ -32,11 +32,6 @@ func draftable(cmd *cobra.Command) *cobra.Command {
 // It keeps no record of an order that gets no answer. The ledger voids that one once a later order has decided the
 // same thing, and does what has a name only once. So the same command can be run again, with any keys and anywhere.
 func (s *session) order(action protocol.Action) (cli.Result, error) {
-	if action.Kind == protocol.ReportLost && s.device != nil && action.Device == s.device.Identity().Device {
-		if err := s.device.Resign(); err != nil {
-			return nil, err
-		}
-	}
 	if s.flags.draft == "" && !s.flags.propose {
 		result, err := s.give(action)
 		if err != nil {
@@ -45,6 +40,9 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 		return s.doneWith(action, result), nil
 	}
 	orders, err := s.draft(action)
+	if err == nil {
+		err = client.ResignFor(s.device, orders[0])
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +81,7 @@ func (s *session) give(action protocol.Action) (protocol.Result, error) {
 		return protocol.Result{}, s.tooFewNow(action, tooFew)
 	}
 	s.sent = true
-	result, err := s.Order(s.ctx, action, s.keys...)
+	result, err := s.OrderFrom(s.ctx, s.device, action, s.keys...)
 	if protocol.CodeOf(err) == protocol.NotAllowed {
 		if tooFew = s.checkSigners(action); tooFew != nil {
 			err = s.tooFewNow(action, tooFew)
