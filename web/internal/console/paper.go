@@ -188,7 +188,26 @@ func (s Steward) Invitations(ctx context.Context, mailing Mailing) (string, erro
 	if !s.view(p).Invites {
 		return "", protocol.Errorf(protocol.NotAllowed, "only the steward who drafted an import can make its invitations")
 	}
+	list := steward.Import{Members: p.own.Members, Secret: s.secretOf(p.own), Invite: true}
+	void, err := list.VoidInvitations(ctx, s.client, s.key, p.Opened, func() {})
+	if err != nil {
+		return "", err
+	}
 	var text strings.Builder
-	err = steward.Import{Members: p.own.Members, Secret: s.secretOf(p.own)}.WriteCSV(&text, p.Opened, "invitation", mailing.Link)
+	err = list.WriteCSV(&text, p.Opened, void, "invitation", mailing.Link)
 	return text.String(), err
+}
+
+// An Invitation is the Key of a Paper.
+type Invitation struct {
+	Key string `json:"key"`
+}
+
+// IsVoid reports whether an invitation has ended without being accepted.
+func (s Steward) IsVoid(ctx context.Context, given Invitation) (bool, error) {
+	invited, err := protocol.ParseRecoveryKey(given.Key)
+	if err != nil {
+		return false, err
+	}
+	return steward.InvitationIsVoid(ctx, s.client, s.key, invited)
 }
