@@ -171,7 +171,7 @@ func (d *Device) Leave(to Storage, move func(record []byte) error) error {
 			return err
 		}
 		d.noteReach()
-		_ = d.flush() // It may be leaving a full disk.
+		_ = d.flush()                                          // It may be leaving a full disk.
 		d.unwritable = errors.New("the device is being moved") // or a last note could bring its old log back
 		moved := d.state
 		moved.Stamp = stampOf(to)
