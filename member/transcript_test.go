@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -156,6 +157,13 @@ func (w *world) play(s step) string {
 			n.Replaces = []protocol.DeviceID{old.Device.Identity().Device}
 		}
 		w.add(s.after("to"), s[1], n)
+	case "rules":
+		rules := fixture.Must(strconv.Atoi(s[1]))
+		if len(w.accounts) == 0 {
+			w.live, w.backedUp = ledgertest.Found(ledgertest.Options{Rules: rules}), true
+		} else {
+			w.live.Amend(func(b *protocol.Bylaws) { b.Rules = rules })
+		}
 	case "wait":
 		w.live.Pass(fixture.Must(time.ParseDuration(s[1])))
 	case "backup":
@@ -167,6 +175,13 @@ func (w *world) play(s step) string {
 		w.backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
 		w.backup.Pass(time.Second)
 		w.live = w.backup
+	case "make-good":
+		p := w.receipts[s[1]]
+		a := protocol.Action{Kind: protocol.MakeGood, To: p.Payment.Entry.To, Amount: cmp.Or(s.amount(), p.Payment.Entry.Amount), Spend: p.Payment.ID(), Displaced: true}
+		if slices.Contains(s, "from") {
+			a.Kind, a.Account = protocol.ChargePayer, w.accounts[s.after("from")]
+		}
+		w.order(a)
 	case "balance":
 		return w.live.Account(w.accounts[s[1]]).Balance.String()
 	default:
