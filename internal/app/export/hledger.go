@@ -31,10 +31,21 @@ type renderer struct {
 	out     *bufio.Writer
 	page    func(protocol.Query) (*protocol.View, error)
 	closing []protocol.PastBalance // of every account, in order
+
+	copied *comparer // the journal that is being made again, if any
+}
+
+// writeEither writes some text that release 1.0.0 worded otherwise, since it knew no old numbers or long notes.
+func (r *renderer) writeEither(text, firstRelease string) {
+	if text != firstRelease && r.copied != nil && r.out.Flush() == nil && r.copied.isOfFirstRelease(firstRelease) {
+		text = firstRelease
+	}
+	r.out.WriteString(text)
 }
 
 func render(w io.Writer, roster *protocol.Roster, at protocol.Outcome, days protocol.Days, page func(protocol.Query) (*protocol.View, error)) (Books, error) {
 	r := &renderer{Books: Books{Days: days, Height: at.Height, Time: at.Time, Outcome: at.Hash(roster.Ledger)}, out: bufio.NewWriterSize(w, 64<<10), page: page}
+	r.copied, _ = w.(*comparer)
 	fmt.Fprintf(r.out, "; %s\n; ledger %s, as of block %d\n", plain(roster.Charter.Name), roster.Ledger, at.Height)
 	if days != (protocol.Days{}) {
 		fmt.Fprintf(r.out, "; only the days %s, in UTC\n", days)
@@ -91,10 +102,11 @@ func (r *renderer) writeAccounts() error {
 		}
 		for i, row := range view.Balances.Rows {
 			account := q.Account + protocol.AccountID(i)
+			end := "\n"
 			if fmt.Fprintf(r.out, "account %s  ; name: %s", name(account), plain(row.Name)); row.MemberNo != "" {
-				fmt.Fprintf(r.out, ", member_no: %s", plain(row.MemberNo))
+				end = fmt.Sprintf(", member_no: %s\n", plain(row.MemberNo))
 			}
-			fmt.Fprintln(r.out)
+			r.writeEither(end, "\n")
 			if r.closing = append(r.closing, protocol.PastBalance{Account: account, Balance: row.Balance}); account != protocol.Reserve && !row.Vacant {
 				r.Accounts++
 			}
@@ -149,7 +161,7 @@ func (r *renderer) writePostings(q protocol.Query) error {
 		}
 		for posting, err := range view.Journal.All() {
 			if err == nil {
-				err = writePosting(r.out, &posting)
+				err = r.writePosting(&posting)
 			}
 			if err != nil {
 				return err
@@ -161,7 +173,7 @@ func (r *renderer) writePostings(q protocol.Query) error {
 }
 
 // writePosting dates a posting's movements by their block, whose time is agreed, and not by the payer's clock.
-func writePosting(out io.Writer, p *protocol.Posting) error {
+func (r *renderer) writePosting(p *protocol.Posting) error {
 	date := p.Time.Day()
 	for line := range p.Lines() {
 		from, to := name(line.From), name(line.To)
@@ -170,8 +182,13 @@ func writePosting(out io.Writer, p *protocol.Posting) error {
 		} else if line.Kind == protocol.MovedBySpend && line.To >= p.Accounts {
 			to = undeliverable
 		}
-		_, err := fmt.Fprintf(out, "\n%s %s  ; height: %d\n    %s  %s\n    %s  %s\n",
-			date, describe(&line), line.Height, to, line.Amount, from, -line.Amount)
+		fmt.Fprintf(r.out, "\n%s ", date)
+		if spelt := line.Spelt().Ref; line.Device == 0 || spelt == line.Ref {
+			r.out.WriteString(describe(&line, line.Ref))
+		} else {
+			r.writeEither(describe(&line, spelt), describe(&line, line.Ref))
+		}
+		_, err := fmt.Fprintf(r.out, " height: %d\n    %s  %s\n    %s  %s\n", line.Height, to, line.Amount, from, -line.Amount)
 		if err != nil {
 			return err
 		}
@@ -186,11 +203,13 @@ func name(account protocol.AccountID) string {
 	return "members:" + account.String()
 }
 
-func describe(line *protocol.Line) string {
+// describe ends with the mark that begins a comment.
+func describe(line *protocol.Line, ref string) string {
+	text := strings.TrimSpace(string(line.Kind)+" "+plain(ref)) + "  ;"
 	if line.Device == 0 {
-		return strings.TrimSpace(string(line.Kind) + " " + plain(line.Ref))
+		return text
 	}
-	return strings.TrimSpace(fmt.Sprintf("(%d:%d) %s %s", line.Device, line.Seq, line.Kind, plain(line.Spelt().Ref)))
+	return fmt.Sprintf("(%d:%d) %s", line.Device, line.Seq, text)
 }
 
 // plain keeps a member's text from being read as a comment, a tag or a new line.

@@ -92,7 +92,10 @@ func checkDays(days protocol.Days, roster *protocol.Roster, at *protocol.Certifi
 func VerifyJournal(r io.Reader, known *protocol.Roster) (Books, error) {
 	file := &comparer{in: bufio.NewReaderSize(r, maxLineBytes), line: 1}
 	books, err := file.verify(known)
-	if err != nil {
+	if err == errLost {
+		return Books{}, protocol.Errorf(BadExport, "this file is as the nodes signed it, but the stewards have since accepted a loss, and its block %d is no longer in the ledger. "+
+			"Keep it as a record of what may have been lost, and export again for the books", books.Height)
+	} else if err != nil {
 		return Books{}, protocol.Errorf(BadExport, "line %d: %v. Do not rely on this file: it was changed or cut short, or is of another ledger", file.line, err)
 	}
 	return books, nil
@@ -102,9 +105,23 @@ func VerifyJournal(r io.Reader, known *protocol.Roster) (Books, error) {
 type comparer struct {
 	in   *bufio.Reader
 	line int // the one that it has come to
+
+	ofFirstRelease *bool // nil until the file has shown it
 }
 
-var errDiffers = errors.New("this is not what the committee signed")
+var (
+	errDiffers = errors.New("this is not what the committee signed")
+	errLost    = errors.New("its block was lost")
+)
+
+// isOfFirstRelease is given what release 1.0.0 would write next, where later ones differ. The first such place decides for the whole file.
+func (c *comparer) isOfFirstRelease(next string) bool {
+	if c.ofFirstRelease == nil {
+		has, _ := c.in.Peek(len(next)) // what is cut short differs
+		c.ofFirstRelease = new(string(has) == next)
+	}
+	return *c.ofFirstRelease
+}
 
 func (c *comparer) verify(known *protocol.Roster) (Books, error) {
 	var h heading
@@ -120,7 +137,13 @@ func (c *comparer) verify(known *protocol.Roster) (Books, error) {
 	if string(roster.HandoversText()) != h.Handovers {
 		return Books{}, errors.New("its handovers do not follow from the charter")
 	}
-	if err := cmp.Or(roster.VerifyCertificate(certificate), known.FollowText([]byte(h.Handovers)).VerifyCertificate(certificate), checkDays(h.Days, roster, certificate)); err != nil {
+	if err := cmp.Or(roster.VerifyCertificate(certificate), checkDays(h.Days, roster, certificate)); err != nil {
+		return Books{}, err
+	}
+	var lost error
+	if known = known.FollowText([]byte(h.Handovers)); known.OutOfOffice(certificate.Outcome) && known.Until(certificate.Outcome.Epoch+1).LossAcceptedSince(certificate.Outcome.Epoch) {
+		lost = errLost
+	} else if err := known.VerifyCertificate(certificate); err != nil {
 		return Books{}, err
 	}
 	c.line++
@@ -137,7 +160,7 @@ func (c *comparer) verify(known *protocol.Roster) (Books, error) {
 	if _, end := c.in.Peek(1); err == nil && end != io.EOF {
 		err = cmp.Or(end, errDiffers)
 	}
-	return books, err
+	return books, cmp.Or(err, lost)
 }
 
 func (c *comparer) Write(want []byte) (int, error) {
