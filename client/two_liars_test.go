@@ -69,6 +69,7 @@ type plot struct {
 	met    []protocol.PublicKey
 	second string
 	late   time.Duration
+	load   protocol.Notice
 }
 
 func (p *plot) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advice, error) {
@@ -78,11 +79,30 @@ func (p *plot) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advice,
 	switch i := slices.Index(p.met, node.Key); {
 	case i == 0 || i == 1 && p.second == "lies":
 		err := throttle.Sleep(ctx, wait.For+p.late)
-		return Advice{Word: NotYet, RushFor: time.Minute, Notices: p.flagged(protocol.Notice{})}, err
+		return Advice{Word: NotYet, RushFor: time.Minute, Notices: p.flagged(p.load)}, err
 	case i == 1 && p.second == "hangs":
 		return Advice{}, throttle.Sleep(ctx, never)
 	}
 	return p.outage.Wait(ctx, node, wait)
+}
+
+// awaitPayment has a receipt settle just after the shop has begun to wait, and returns once the shop knows.
+func (p *plot) awaitPayment(t *testing.T) {
+	r := p.visit(nil)
+	for p.payer.sync(); len(r.Paid) == 0; {
+		c := New(p.Founding, p, Options{Random: p.random})
+		require.NoError(t, c.Await(t.Context(), r.Appointment))
+		r = fixture.Must(c.Exchange(p.soon(), p.shop.Device, Plan{Keeps: r.Appointment}))
+	}
+}
+
+func TestTwoLiarsHideASettledReceiptFor110SecondsAtMostThoughLobbiesAreFull(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		p, began := &plot{outage: newOutage(n, time.Hour), second: "lies", load: protocol.Notice{Full: true}}, time.Now()
+		p.began = began.Add(-10 * time.Minute)
+		p.awaitPayment(t)
+		require.Less(t, time.Since(began), promisedDelay)
+	})
 }
 
 func TestTwoFaultyNodesHideASettledReceiptFor110SecondsAtMost(t *testing.T) {
@@ -99,12 +119,7 @@ func TestTwoFaultyNodesHideASettledReceiptFor110SecondsAtMost(t *testing.T) {
 						fixture.Must(p.shop.Receive(p.payer.pay(p.shop, 7)))
 						fixture.Must(p.shop.Receive(p.gone.pay(p.shop, 3)))
 					}
-					r := p.visit(nil)
-					for p.payer.sync(); len(r.Paid) == 0; {
-						c := New(n.Founding, p, Options{Random: n.random})
-						require.NoError(t, c.Await(t.Context(), r.Appointment))
-						r = fixture.Must(c.Exchange(n.soon(), p.shop.Device, Plan{Keeps: r.Appointment}))
-					}
+					p.awaitPayment(t)
 					t.Log(time.Since(began))
 					require.Less(t, time.Since(began), promisedDelay)
 				})

@@ -71,7 +71,6 @@ type waiting struct {
 
 	proved   time.Time // when it was last shown notices
 	laden    bool      // they said that commands are waiting
-	full     bool      // and that seats have run out
 	inRush   bool      // by the node's word
 	seatless bool      // likewise
 }
@@ -162,11 +161,8 @@ func (w *waiting) waitForTurn() {
 
 func (w *waiting) isOver() bool { return !time.Now().Before(w.latest) }
 
-// leaves returns when the device's stay at its node is over. Full nodes could not shake hands with all their payees more often than once in longestStay.
+// leaves returns when the device's stay at its node is over.
 func (w *waiting) leaves() time.Time {
-	if w.full {
-		return w.came.Add(longestStay)
-	}
 	return w.came.Add(longestStay / time.Duration(max(w.liars, 1)))
 }
 
@@ -262,7 +258,7 @@ func (c *Client) heed(w *waiting, advice Advice, notice protocol.Notice) {
 	if w.inRush, w.seatless = advice.RushFor > 0, advice.Word == NoSeat; notice.Time == 0 {
 		return
 	}
-	switch w.proved, w.laden, w.full = time.Now(), notice.Laden, notice.Full; {
+	switch w.proved, w.laden = time.Now(), notice.Laden; {
 	case w.until == UntilTurn:
 		w.waitForTurn()
 	case notice.Stopped >= w.stoppedSince: // Members can fake a rush, so a till hears who is barred all the same.

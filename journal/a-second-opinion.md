@@ -24,7 +24,7 @@ So a small payee moves. On a thin link that is some 5 KB each minute of a rush, 
 
 A payee with over 100 receipts reads instead, within 102 s. That keeps its connection, and leaves fewer receipts for the rush's end. It moves only while f+1 nodes sign that they are laden.
 
-**What is still beyond 110 s:** two liars in a row while the lobbies are also full. Closing that would double the handshakes of a federation's crowd.
+**What is still beyond 110 s:** two liars in a row while the lobbies are also full. Closing that would double the handshakes of a federation's crowd. It was [closed later](bugs/2005-two-liars-delay-news-while-lobbies-are-full.md).
 
 ## Members who fill the lobby
 
