@@ -16,18 +16,19 @@ import (
 
 var (
 	totalNames = protocol.Words("total totals totales subtotal subtotals totaal totale totalt totaux gesamt gesamtsumme summe zwischensumme итого всего 合計 合计 小計 小计")
-	totalHints = append(protocol.Words("sum sums suma somme somma soma summa tot ttl overall combined altogether together razem jumla jumlah toplam"), totalNames...)
+	plainHints = protocol.Words("sum sums somme somma summa tot ttl overall combined altogether razem jumla jumlah toplam")
+	totalHints = slices.Concat(plainHints, totalNames, protocol.Words("suma soma together")) // these are names too
 	// groupWords name a part of a list, or what is added up, and linkWords may stand between them.
 	groupWords = protocol.Words("north south east west northern southern eastern western northeast northwest southeast southwest central " +
-		"district region area zone ward village branch group section page sheet list all everyone others members accounts cooperative " +
+		"district region area zone ward village branch group section page sheet list all everyone others members accounts cooperative coop co op company office " +
 		"sub sous grand general running limit limits credit balance balances amount " +
 		"norte sur sul este leste oeste centro zona distrito grupo todos socios geral nord sud est ouest ovest ost gruppe groupe")
 	linkWords = protocol.Words("the of for in and de del la du des der")
 	// tradeWords show that a name is a business's.
-	tradeWords = protocol.Words("ltd limited llc inc plc co company gmbh sarl sl sa srl bv sons brothers farm supplies supply services service solutions systems " +
+	tradeWords = protocol.Words("ltd limited llc inc plc gmbh sarl sl sa srl bv sons brothers farm supplies supply services service solutions systems " +
 		"gas oil energy energies fuel station garage motors auto tyres repair repairs fitness gym sport sports health care beauty hair salon look cleaning clean " +
 		"foods food bakery cafe catering shop store market hardware tools plumbing electrical electric construction building roofing garden landscaping " +
-		"transport logistics security control design print media office recall eclipse wine limpieza servicios taller belleza salud ferreteria tienda")
+		"transport logistics security control design print media recall eclipse wine limpieza servicios taller belleza salud ferreteria tienda")
 	// footer matches the whole name of a row that sums a list up without the word total.
 	footer = regexp.MustCompile(`^(sum|count|average|((number|no|count) of|\d+) (members|accounts|rows|records)|(balance )?(carried|brought) (forward|over))$`)
 )
@@ -138,7 +139,7 @@ func (row listed) isCalled(words []string) bool {
 // isNamedTotal reports whether a name alone shows a total, though its sum be out of date, or of one row.
 func (row listed) isNamedTotal(previous listed) bool {
 	if !row.isCalled(totalNames) {
-		return footer.MatchString(strings.Join(row.words, " ")) || row.isCalled(totalHints) && row.isCalled(groupWords) && len(row.ownWords()) == 0
+		return footer.MatchString(strings.Join(row.words, " ")) || row.isCalled(plainHints) && row.isCalled(groupWords) && len(row.ownWords()) == 0
 	}
 	own := row.ownWords()
 	isGroup := func(cell string) bool { return cell != previous.Name && slices.Equal(protocol.Words(cell), own) }
@@ -162,7 +163,7 @@ func (row listed) isEnrolled() bool {
 
 // isLabel reports whether a row that has the sum of its neighbours is also worded as their total.
 func (row listed) isLabel() bool {
-	if len(row.ownWords()) == 0 && (row.isCalled(totalHints) || row.isCalled(groupWords) && !row.isEnrolled()) {
+	if len(row.ownWords()) == 0 && (row.isCalled(totalHints) || row.isCalled(groupWords) && !row.isEnrolled() && row.holders < 3) {
 		return true
 	}
 	return row.hasHint() && (row.hasOddLimit() || !row.isEnrolled() && !row.isCalled(tradeWords) && (row.holders == 1 || !row.isCalled(totalHints)))

@@ -16,6 +16,9 @@ var (
 		"last ytd daily tax vat iva bonus requested")
 	// laterWords say that they take the place of another's.
 	laterWords = strings.Fields("new net final closing ending end carried revised corrected adjusted updated proposed approved agreed amended payable nuevo neto")
+	// workedWords say that they are worked out from another's, and pastWords that they are of another time.
+	workedWords = strings.Fields("after incl including with plus less con")
+	pastWords   = strings.Fields("ytd previous prior last old")
 )
 
 // isRival reports whether a column that is left out may be the one that was meant, in place of c under its heading.
@@ -30,10 +33,10 @@ func (c Column) isRival(heading, other string, follows bool) bool {
 		return akin && len(rest) == 1 && slices.Contains(laterWords, rest[0])
 	}
 	later := HasWord(other, laterWords...) && (akin || slices.Contains(laterWords, name) && name != "end" || HasWord(other, "pay", "forward")) || name == "change to"
-	if HasWord(other, "ytd", "previous", "prior", "last", "old") {
+	if _, remark, _ := strings.Cut(other, "("); HasWord(name, pastWords...) || startsWith(remark, pastWords) {
 		return false
 	} else if follows {
-		later = later || akin && len(rest) == 0 || slices.Contains(c.Results, strings.Join(rest, " "))
+		later = later || akin && (len(rest) == 0 || HasWord(other, workedWords...)) || slices.Contains(c.Results, strings.Join(rest, " "))
 	} else if slices.Equal(rest, []string{"net"}) {
 		later = false
 	}
@@ -62,7 +65,7 @@ func (t *Table) rivalChecks() (checks []rowCheck) {
 				sum += read
 				if rival, err := protocol.ParseSignedAmount(figure); figure == "" || figure == cells[own] || err == nil && (rival == read || rival == sum && nameIn(t.Headings[other]) == "total") {
 					return nil
-				} else if mayBeTick && (year.MatchString(figure) || t.survey().holdsTicks(other)) {
+				} else if mayBeTick && (t.survey().holdsYears(other) || t.survey().holdsTicks(other)) {
 					return nil
 				}
 				return fmt.Errorf("the %s could be %.40q under %.40q, or %.40q under %.40q; call the right column %[1]q, and remove the other",

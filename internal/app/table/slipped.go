@@ -28,8 +28,10 @@ var (
 	beforeComma = regexp.MustCompile(`^[-+(\x{2212}]?([\pL\p{Sc}]*)\.?[ \x{a0}]?-?(\d(?:[\d '\x{2019}\x{a0}\x{2009}\x{202f}]|\.\d{3})*)$`)
 	// afterComma captures thousands or decimals, and whatever was typed after them.
 	afterComma = regexp.MustCompile(`(?s)^(\d{3}(?:\.\d+)?|\d\d|[1-9])(\D.*)?$`)
-	// restOfCode matches how a date, a time, a telephone number, 3rd or 12B goes on after its first digits.
-	restOfCode = regexp.MustCompile(`^([-/.:]\d|( \d+){2,}$| \d{4,}$|\pL\pL?(\PL|$))`)
+	// restOfCode matches how a date, a time or a telephone number goes on after its first digits.
+	restOfCode = regexp.MustCompile(`^([-/.:]\d|( \d+){2,}$| \d{4,}$)`)
+	// codeLetters does so for 3rd or 12B.
+	codeLetters = regexp.MustCompile(`^([A-Za-z]|st|nd|rd|th)(\PL|$)`)
 )
 
 // A cut is a comma that could stand inside one number.
@@ -71,9 +73,9 @@ func (t *Table) cutsIn(cells []string, quoted func(at int) bool) (cuts []cut) {
 			continue
 		}
 		c := cut{at, head[2], tail[1], strings.Trim(tail[2], " \u00a0\t-.()/=;|:")}
-		if IsCurrency(c.words) {
+		if IsCurrency(c.words) || strings.EqualFold(c.words, "tallies") || strings.EqualFold(c.words, "credits") {
 			c.words = ""
-		} else if !strings.Contains(c.after, ".") && restOfCode.MatchString(tail[2]) {
+		} else if !strings.Contains(c.after, ".") && restOfCode.MatchString(tail[2]) || !c.marksThousands() && codeLetters.MatchString(tail[2]) {
 			continue
 		}
 		misgrouped := c.marksThousands() && (c.before[0] == '0' || leadingDigits(c.before) > 3) // as in 0,500 or 2027,500
@@ -151,7 +153,9 @@ func (t *Table) isLikelierJoined(cells []string, c cut) bool {
 	switch {
 	case c.after[0] == '0' && (!isCode || strings.Trim(c.after, "0") == "") && !startsWithDate(cells[c.at+1]):
 		return true
-	case c.isMeasure():
+	case c.words == "" && !next.Amount && amounts.decimalPoints == others && others > 0: // it alone has no decimals
+		return true
+	case c.isMeasure() && !(len(c.before) == 1 && c.marksThousands()):
 		return false
 	case c.words != "" && (all.columns[c.at+1].texts[c.words] || !c.isUnlikely() && startsWith(c.words, payWords)): // the words need no number
 		return true
@@ -182,8 +186,8 @@ func (t *Table) belongs(cells []string, at int, c cut) bool {
 			return isKnown
 		}
 		isCount := !isRound(c.after) && strings.HasSuffix(c.words, "s") || len(c.after) == 1
-		return isCount || column.sure.like(s) > 0 || all.columns[c.at].pointed || street.MatchString(" "+cells[at])
-	case t.columnAt(at).Amount, column.sure.like(s) > 0, all.isFull(at) && column.likely.like(s) > 0, all.holdsTicks(at), all.isSerial(at):
+		return isCount || column.sure.like(s) > 0 || all.columns[c.at].pointed && strings.HasSuffix(c.words, "s") || street.MatchString(" "+cells[at])
+	case t.columnAt(at).Amount, column.sure.like(s) > 0, all.isFull(at) && 2*column.likely.like(s) >= all.rows, all.holdsTicks(at), all.isSerial(at):
 		return true
 	case !isTail: // It would have come from the column before.
 		return s.kind == worded || column.holds != NoNumbers || all.columns[at-1].all.like(s) == 0 && !t.columnAt(at-1).Amount ||
@@ -191,7 +195,7 @@ func (t *Table) belongs(cells []string, at int, c cut) bool {
 	case column.holds == AnyNumbers:
 		return column.numbers > 1 || all.rows == 1 && (s.kind == whole || t.columnAt(at).Name != "")
 	case column.holds == WholeNumbers && s.kind == whole:
-		return all.rows == 1 || column.all.like(s) > 1 || (column.numbers > 1 || column.filled == 1) && isRound(c.before)
+		return all.rows == 1 || column.all.like(s) > 1 || t.columnAt(at).Name != "" && column.numbers == 1 && isRound(c.before) && !isRound(c.after)
 	}
 	return false
 }

@@ -25,9 +25,9 @@ type contents struct {
 	texts             map[string]bool // its cells, if it follows an amount
 
 	// These count its cells.
-	filled, numbers, ones, zeros int
-	zeroLed                      int // like 007
-	steps, last                  int // one more than the last number above them
+	numbers, ones, zeros, years int
+	zeroLed                     int // like 007
+	steps, last                 int // one more than the last number above them
 
 	// These are only for amounts.
 	decimalCommas, decimalPoints int  // how many have two decimals after each mark
@@ -89,6 +89,10 @@ func (s *survey) holdsTicks(at int) bool {
 	return s.columns[at].ones > 0 && s.columns[at].ones+s.columns[at].zeros == s.columns[at].numbers
 }
 
+func (s *survey) holdsYears(at int) bool {
+	return s.columns[at].years == s.columns[at].numbers && s.columns[at].years > 0
+}
+
 // counts reports whether a column's heading says that it counts or numbers something.
 func (s *survey) counts(at int) bool {
 	return s.columns[at].holds == WholeNumbers && !s.columns[at].isAmount
@@ -133,9 +137,6 @@ func (t *Table) survey() *survey {
 }
 
 func (c *contents) add(cell string, sure, likely bool) {
-	if cell != "" {
-		c.filled++
-	}
 	s := shapeOf(cell)
 	if s.digits == 0 {
 		if c.texts != nil {
@@ -154,6 +155,9 @@ func (c *contents) add(cell string, sure, likely bool) {
 	}
 	if s.kind != worded {
 		c.numbers++
+	}
+	if year.MatchString(cell) {
+		c.years++
 	}
 	if n, err := strconv.Atoi(cell); err == nil {
 		if c.numbers > 1 && n == c.last+1 {

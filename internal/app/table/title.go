@@ -32,8 +32,12 @@ var (
 // isStrayRow reports whether a line gives somebody an amount. It may have been typed or pasted with any separator.
 func (t *Table) isStrayRow(line string) bool {
 	byAccount := slices.ContainsFunc(t.columns, func(c Column) bool { return c.Account })
-	mayHaveYear := byAccount || HasWord(line, labelWords...) || len(period.FindAllString(line, 2)) == 2
-	if cells, _ := newReader(line, t.separator).Read(); t.fills(cells, isAmount) && (!mayHaveYear || t.fills(cells, isSum)) {
+	cells, _ := newReader(line, t.separator).Read() // a line that cannot be read has no cells
+	mayHaveYear := HasWord(line, labelWords...) || len(period.FindAllString(line, 2)) == 2
+	if byAccount {
+		mayHaveYear = !t.columnAt(slices.IndexFunc(cells, func(cell string) bool { return isAccount(strings.TrimSpace(cell)) })).Account
+	}
+	if t.fills(cells, isAmount) && (!mayHaveYear || t.fills(cells, isSum)) {
 		return true
 	}
 	for _, separator := range separators {

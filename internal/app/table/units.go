@@ -6,12 +6,13 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A ledger does not know what its members call its unit, so a file may call it by any one name, in any language.
-// What changes the meaning of a number is a scale, a measure that is not money, or another sign.
+// Any other word in a heading's brackets must be known, since it may give a scale, a measure that is not money, or another sign.
 
 var currencyNames = strings.Fields("euro euros dollar dollars dolares pound pounds peso pesos franc francs rupee rupees shilling shillings soles reais rand naira kr rs ksh yen yuan zl zł zloty kc kč fcfa cfa s/ rp")
 
@@ -24,14 +25,15 @@ var currencyCodes = strings.Fields(`AED AFN AMD ANG AOA ARS AUD AWG AZN BAM BBD 
 
 var (
 	// factor matches a scale in signs, and noScale matches words that only sound like one.
-	factor  = regexp.MustCompile(`(?i)(\bx|[×*÷]|\b1/|\btimes|\b(divided|multiplied) by|\bunits of) ?1[,. ]?00+(ths?)?\b|(^|\D)['’]000|[\p{Sc}(]000|\b10?0(0s|,000s|0ths)\b|\b(centi|milli|kilo)-?(tall|credit|unit)|[¢￠]|[千万萬][元円]|[천만]원|[(（:：]分`)
-	noScale = regexp.MustCompile(`(?i)\b(per[- ]cent|(and|with|not|no|y|et|und) (cents?|pence|centavos|centimes))\b`)
+	factor    = regexp.MustCompile(`(?i)(\bx|[×*÷]|\b1/|\btimes|\b(divided|multiplied) by|\bunits of) ?1[,. ]?00+(ths?)?\b|(^|\D)['’]000|[\p{Sc}(]000|\b10?0(0s|,000s|0ths)\b|\b(centi|milli|kilo)-?(tall|credit|unit)|[¢￠]|[千万萬][元円]|[천만]원|[(（:：]分`)
+	noScale   = regexp.MustCompile(withCents.String() + `|\bper[- ]cent\b`)
+	withCents = regexp.MustCompile(`(?i)\b(and|with|not|no|y|et|und) (cents?|pence|centavos|centimes)\b`)
 	// bareFactor matches what is a scale or a sign only in the brackets of a heading.
 	bareFactor = regexp.MustCompile(`(?i)(^|[(/=]|\bx|\b(in|per|of) ) ?(10*([,. ]?000)*0s?|1[,. ]000s?|0[.,]0*1|10\^-?\d|1e-?\d)\b|(^|[^\d,.])000|^ ?[-−] ?\)|\b(dr|rate|hourly|(per|an|por|pro|par) (hour|hora|stunde|heure))\b|/ ?hour`)
 	// ownSigns matches a remark that debts are below zero, as they are here.
 	ownSigns = regexp.MustCompile(`(?i)(negative|minus|[-−])[ =:]*(is |means |if |for )?(in )?(debts?|debit|owes|owing|owed\))|(debts?|debits?|owing) (are |is |as )?(negative|minus|below zero)`)
 	// measured matches a remark with its own number, such as "for 40 hours" or "20% VAT", and short forms such as "c/f".
-	measured    = regexp.MustCompile(`(?i)\b\d+([.,]\d+)? ?(%|(hours|hrs|days|weeks|months)\b)|\b[a-z][/.][a-gi-z]\b|\bm-pesa|\bcol(umn|\.)? \pL\b`)
+	measured    = regexp.MustCompile(`(?i)\b\d+([.,]\d+)? ?(%|(hours|hrs|days|weeks|months)\b)|\b[a-z][/.][a-gi-z]\b|\b(max|note|semana|semaine|woche) \d+|\b(0\.00|\d\d+\.\d\d)\b|\b(januar|februar|märz|janvier|février|mars|avril|mai|jun[ei]|juin|jul[iy]|juillet|août|oktober|dezember|(sept|nov|déc)embre|octobre)\b|\bm-pesa|\bcol(umn|\.)? \pL\b`)
 	capitalised = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
 	// spellings match the ways to write one currency. A sign or a name may stand for several codes.
 	spellings = []*regexp.Regexp{
@@ -75,20 +77,38 @@ func isScale(word string) bool {
 // unitOf returns the unit that a column's heading has in brackets, if any, and whether its numbers are plain amounts.
 func (c Column) unitOf(heading string) (unit string, plain bool) {
 	_, note, _ := strings.Cut(strings.ReplaceAll(heading, "（", "("), "(")
-	for _, harmless := range []*regexp.Regexp{noScale, ownSigns, period, measured} {
+	for _, harmless := range []*regexp.Regexp{withCents, ownSigns, period, measured} {
 		note = harmless.ReplaceAllString(note, " ")
 	}
-	words := wordsAsTyped(note)
-	for _, word := range words {
-		if isScale(word) {
+	var unknown []string
+	remarks := 0
+	for _, word := range wordsAsTyped(note) {
+		switch {
+		case isScale(word), HasWord(word, measureWords...):
 			return "", false
-		} else if IsCurrency(word) || len(words) == 1 && strings.HasSuffix(word, "s") && !HasWord(word, "units", "credits") {
+		case IsCurrency(word):
 			unit = word
+		case HasWord(word, remarkWords...):
+			remarks++
+		case !HasWord(word, unitWords...):
+			unknown = append(unknown, word)
 		}
 	}
+	if len(unknown) == 1 && unit == "" && remarks == 0 && c.mayBeCalled(unknown[0], HasWord(note, "credits", "units")) {
+		unit, unknown = unknown[0], nil
+	}
 	name, _, _ := strings.Cut(heading, "(")
-	return unit, !strings.ContainsAny(name+note, "%‰") && !factor.MatchString("("+note) && !bareFactor.MatchString(note) &&
-		!HasWord(note, measureWords...) && !(c.Signed && HasWord(note, debtWords...))
+	return unit, len(unknown) == 0 && !strings.ContainsAny(name+note, "%‰") && !factor.MatchString("("+note) && !bareFactor.MatchString(note) &&
+		!(c.Signed && (remarks > 0 || strings.ContainsAny(note, "+-−=")))
+}
+
+// mayBeCalled reports whether a word looks like the name of a unit, and not like a short form or a remark.
+func (c Column) mayBeCalled(word string, ofCredits bool) bool {
+	first, _ := utf8.DecodeRuneInString(word)
+	if c.Signed && HasWord(word, debtWords...) || strings.ContainsFunc(word, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsMark(r) }) {
+		return false
+	}
+	return strings.HasSuffix(word, "s") || word == strings.ToUpper(word) || !unicode.Is(unicode.Latin, first) || unicode.IsUpper(first) && (ofCredits || !c.Signed)
 }
 
 // namesScale reports whether a line of prose speaks of parts or multiples of a unit, as "Ten Cent Store" does not.
@@ -96,13 +116,13 @@ func namesScale(line string) bool {
 	line = noScale.ReplaceAllString(line, " ")
 	for phrase := range strings.FieldsFuncSeq(line, func(r rune) bool { return strings.ContainsRune(separators+"()[]:-–", r) }) {
 		words := wordsAsTyped(phrase)
-		leads := func(at int) bool { return at >= 0 && HasWord(words[at], leadWords...) }
+		leads := func(at int) bool { return HasWord(words[at], leadWords...) }
 		isName := func(at int) bool {
 			return at >= 0 && at < len(words) && capitalised.MatchString(words[at]) && !leads(at) && !IsCurrency(words[at]) && !IsWhen(words[at])
 		}
 		for at, word := range words {
 			if HasWord(word, scaleWords...) {
-				if leads(at-1) || !isName(at) || !isName(at-1) && !isName(at+1) {
+				if before, _, _ := strings.Cut(line, word); HasWord(before, leadWords...) || strings.Contains(line, "("+phrase) || !isName(at) || !isName(at-1) && !isName(at+1) {
 					return true
 				}
 			} else if endsUnit := at == len(words)-1 || HasWord(words[at+1], "de", "unit", "units") || IsCurrency(words[at+1]); isScale(word) && endsUnit &&

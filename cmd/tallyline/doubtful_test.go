@@ -1,0 +1,77 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// readTyped reads a file in which @A, @B and @C stand for accounts.
+func readTyped(t *testing.T, kind, text string) error {
+	_, err := (&madeSheet{kind: kind}).read(t.TempDir(), strings.NewReplacer("@A", "10000216", "@B", "10000313", "@C", "10000410").Replace(text))
+	return err
+}
+
+func filled(pattern, choices string) (files []string) {
+	for choice := range strings.SplitSeq(choices, "|") {
+		files = append(files, strings.Replace(pattern, "%s", choice, 1))
+	}
+	return files
+}
+
+func TestATypedFileThatMayMeanOtherAmountsIsRefused(t *testing.T) {
+	for kind, groups := range map[string][][]string{
+		"batch": {
+			{"@B,Ben,2030\naccount,name,amount\n@A,Al,1900", "2020,@B\namount,account\n1900,@A"},
+			filled("account,amount,%s", "invoice no\n@A,380.00,20451\n@B,410,50\n@C,400.00,20460|phone\n@A,380,5551234\n@B,410,50\n@C,400,5554321|year\n@A,380,2027\n@B,410,50|"+
+				"invoice\n@A,380,\n@B,410,50\n@C,400,|invoice no\n@A,380.00,20451\n@B,10,500\n@C,900.00,20460|revised\n@A,1900,2020\n@B,400,400"),
+			filled("account,amount,ref\n%s", "@A,380.00,101\n@B,12,500|@A,380.25,101\n@B,412,50\n@C,400.75,103|@A,125,432\n@B,98,750\n@C,110,200|@A,412,75\n@B,380,25\n@C,99,2|"+
+				"@A,380.00,wages\n@B,412,50 overtime|@A,380.00,wages\n@B,12,50 tallies|@A,380,milk\n@B,1,250 G. Smith|@A,380,milk\n@B,1,250円|@A,380,milk\n@B,1,250Ft"),
+			filled("%s\naccount,amount\n@A,380", "All Amounts In British Pence|Amounts in Tally Cents|Wages (Thousand Tallies)|Unit: Thousand Dong|Currency: Thousand Won"),
+			filled("account,Amount (%s)\n@A,380", "EUR 1000|thous.|tkr|€ct|2 implied decimals|per cent|hour|per litre|Rs in lacs"),
+			filled("account;%s\n@A;380;300", "Amount (gross);Amount after tax|Amount;Amount after tax|Amount (excl. VAT);Amount incl VAT|importe;importe con IVA|amount;Net pay (less prior advance)"),
+		},
+		"limits": {
+			{"@B;Ben;2025\naccount;name;limit\n@A;Al;1900"},
+			filled("account;limit;New limit (%s)\n@A;500;900", "agreed at last meeting|replaces old"),
+		},
+		"members": {
+			filled("name,limit\n%s", "Elm,900\nOffice total,900\nAsh,300\nYew,450|Co-op total,1000\nElm,100\nOak,200\nAsh,700|Total co-op,1500\nElm,500\nOak,500\nAsh,500|"+
+				"Elm,100\nOak,200\nAsh,730\nYew,50\nCo-op total,1030|Elm,100\nOak,200\nAsh,730\nYew,50\nCompany total,48730"),
+			filled("name;limit;Balance (%s)\nElm;100;50.00\nOak;100;(50.00)", "credits in brackets|- = credit|+ = in the red|opposite sign|credit used|overdraft|Overdraft|unpaid|por cobrar"),
+		},
+	} {
+		for _, files := range groups {
+			for _, text := range files {
+				assert.EqualValues(t, "bad_csv", protocol.CodeOf(readTyped(t, kind, text)), text)
+			}
+		}
+	}
+}
+
+func TestAMemberWhoOnlySoundsLikeATotalIsRead(t *testing.T) {
+	for _, files := range [][]string{
+		filled("name,limit\nAnn,250\nBob,250\n%s,500\nCy,500\nDi,500", "J. West|A. Ward|T. Page|Village Cooperative"),
+		filled("name,limit\nAnn,100\n%s,350", "Suma Cooperative|Soma Group|North East Together"),
+		filled("%s\nname,limit\nAnn,100", "Printed at 10.30|Rev 1.10"),
+	} {
+		for _, text := range files {
+			assert.NoError(t, readTyped(t, "members", text), text)
+		}
+	}
+}
+
+func TestEveryFileThatVersionTwoReadRightlyIsRead(t *testing.T) {
+	if knownbug.Shown(t, 2543, "is refused") {
+		return
+	}
+	for _, text := range []string{"account,amount,ref\n@A,380,10 loaves\n@B,40,milk", "account,Amount (two weeks)\n@A,380"} {
+		if readTyped(t, "batch", text) != nil {
+			t.Errorf("%q is refused", text)
+		}
+	}
+}
