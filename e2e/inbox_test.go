@@ -9,6 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -53,6 +54,17 @@ func (w *world) trade() (stop func()) {
 		trader.Wait()
 		w.do("sync --device phone")
 		w.equal("the shop's takings", w.balance("shop").Balance, max(paid, 1))
+	}
+}
+
+func TestOnlyAnOpeningThatWasDoneBeforeIsCalledRepeated(t *testing.T) {
+	if knownbug.Shown(t, 2544, `the run that opened it says|^node \d+:$`) {
+		return
+	}
+	w, open := twoOfThree(t), "account open "+asAda+" --name farm --limit 100 --recovery farm.key"
+	w.do("%s --propose", open)
+	if said := w.text("%s --key ben.key --json", open); strings.Contains(said, `"repeated":true`) {
+		t.Fatal("the run that opened it says that it had been done before")
 	}
 }
 

@@ -16,6 +16,8 @@ Found by: a model that reviewed the fixes to the reading of files.
 | b16f41dc | 6,808 | 1,338 |
 | this fix | 10, all of which d2daf9ed refused too | 0 |
 
+[2542](2542-a-looser-reader-let-wrong-files-through.md) has since narrowed what brackets may hold.
+
 **Cost.** Scales are known by a list of words in about fifteen languages, so a part of a unit with another name is taken for the unit, as it was in version 2. `Amount (hours)` is refused even where the ledger's unit is the hour.
 
 **Tests.** `TestFilesAsPeopleSaveThemAreReadAsTheyWereMeant` and `TestAFileWithOneMistakeIsRefusedWithItsLine` in `cmd/tallyline`, and `TestWhatChangesNoAmountIsPassedOver` in `internal/app/table`.

@@ -17,7 +17,7 @@ Found by: a model that tested the fixes of 2510 to 2514 with files of its own.
 
 Members such as `J. West` were also taken for totals, and are read again.
 
-**Cause.** [2513](2513-files-that-version-2-read-were-still-refused.md) replaced a list of the words that brackets may hold by a list of those that they may not. No such list can be whole.
+**Cause.** [2513](2513-right-files-were-still-refused.md) replaced a list of the words that brackets may hold by a list of those that they may not. No such list can be whole.
 
 **Fix.** Every word in brackets must again be known, but for one that looks like the unit's name. A balance may have no remark.
 

@@ -8,6 +8,6 @@ Found by: models that fixed and tested the reading of files.
 
 **Cause.** The row could as well be 380.10 for loaves, and the remark could give another scale.
 
-**What was tried.** [2513](2513-files-that-version-2-read-were-still-refused.md) allowed any remark that was not known to be harmful, and [wrong sums were then paid](2542-a-looser-reader-let-wrong-files-through.md).
+**What was tried.** [2513](2513-right-files-were-still-refused.md) allowed any remark that was not known to be harmful, and [wrong sums were then paid](2542-a-looser-reader-let-wrong-files-through.md).
 
 **Test.** `TestEveryFileThatVersionTwoReadRightlyIsRead`, in `cmd/tallyline`, is expected to fail.
