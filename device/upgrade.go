@@ -113,13 +113,15 @@ func (o *upgrade) inPlace(d *Device) bool {
 
 func (o *upgrade) lookAtTable(d *Device) (stage sales.CopyStage, err error) {
 	store := d.storage.Store()
-	if o.second != nil {
+	if d.unwritable != nil { // the record may still be the second release's, which needs its table where it is
+		return stage, d.unwritable
+	} else if o.second != nil {
 		if err := store.(ordered.Successor).SetOldTableAside(); err != nil {
 			return stage, err
 		}
 	}
 	d.expect(store)
-	if stage, err = sales.CopyStageOf(store); stage == sales.InUse && d.mark.Table == 0 {
+	if stage, err = sales.CopyStageOf(store); stage == sales.InUse && d.mark.Commits == 0 { // or else this very upgrade has rebuilt it
 		_ = d.stop(copied)
 	}
 	return stage, err

@@ -44,7 +44,8 @@ func (d *Device) adoptOrders() error {
 		d.putOrder(uncased(s.ID), codec.Append(nil, s.Walk))
 	}
 	d.ordersMoved, d.unsaved = true, append(d.appendOrders(d.unsaved), partOrdersMoved)
-	return d.save()
+	_ = d.save() // If it fails, so does every later write of this turn, and the device can still be read.
+	return nil
 }
 
 // A version2 is the table of a device of the second release, which had one copy of it, in another kind of store.

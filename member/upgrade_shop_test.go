@@ -201,3 +201,35 @@ func TestTheFrozenShopPaysNamesAndStandingOrdersThoughItHasNoRoomToBeUpgraded(t 
 	}
 	require.Len(t, fixture.Must(a.PayStanding(t.Context(), nil)), 3)
 }
+
+func TestALogFromAnUpgradeThatWasPutOffStopsTheDeviceOnceThatHasFinished(t *testing.T) {
+	for _, f := range []*frozenTill{copyFrozenTill(t), copyFrozenShop(t)} {
+		a, _ := f.openCramped()
+		fixture.Must(a.Device.Status())
+		log := filepath.Join(f.dir, "log")
+		putOff := fixture.Must(os.ReadFile(log))
+		a, _ = f.open(math.MaxInt)
+		fixture.Must(a.Device.Receipts())
+		require.NoError(t, os.WriteFile(log, putOff, 0o600))
+		a, _ = f.open(math.MaxInt)
+		_, err := a.Device.Pay(device.Bill{To: 2, Amount: 1})
+		fixture.WantCode(t, err, device.RestoredCopy)
+	}
+}
+
+// A brimming folder has no room even for its log.
+type brimming struct{ reloading }
+
+func (brimming) Append([]byte) error { return errFull }
+
+func TestTheFrozenShopOpensThoughItsLogCannotBeWritten(t *testing.T) {
+	f := copyFrozenShop(t)
+	storage := folder.Open(f.dir)
+	a := f.openIn(brimming{reloading{storage, fixture.Must(storage.OldList("../."))}})
+	require.NotZero(t, fixture.Must(a.Device.Status()).Waiting)
+	require.Len(t, fixture.Must(a.Standing()), 3)
+	_, err := a.Device.Pay(device.Bill{To: 2, Amount: 1})
+	require.ErrorIs(t, err, errFull)
+	require.Equal(t, []string{folder.TableName}, fixture.Must(fs.Glob(os.DirFS(f.dir), "sales*")), "its own release can still open it")
+	f.expectShop()
+}

@@ -13,4 +13,4 @@ The earlier release may have traded with the restored files, so their receipts a
 
 **Cost.** Each transaction looks for that row. Release 1.0.0 refuses a folder as soon as its upgrade has begun.
 
-**Tests.** `TestALogFromBeforeTheUpgradeErasesNoTable`, `TestWhateverIsPutBackFromBeforeTheUpgradeNoBillIsLost` and `TestAnOldFolderThatIsPutBackAddsWhatTheTableHasLost`, in `member`.
+**Tests.** `TestALogFromBeforeTheUpgradeErasesNoTable`, `TestALogFromAnUpgradeThatWasPutOffStopsTheDeviceOnceThatHasFinished`, `TestWhateverIsPutBackFromBeforeTheUpgradeNoBillIsLost` and `TestAnOldFolderThatIsPutBackAddsWhatTheTableHasLost`, in `member`.
