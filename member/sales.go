@@ -127,7 +127,7 @@ type Sale struct {
 
 // Sale finds a payment by its ID. It needs no network.
 func (a Account) Sale(id string) (s Sale, err error) {
-	if s.Payment, err = device.FromTable(a.Device, func(t *sales.Table) *sales.Payment { return t.Payment(id) }); s.Payment == nil {
+	if s.Payment, err = device.Peek(a.Device, func(t *sales.Table) *sales.Payment { return t.Payment(id) }); s.Payment == nil {
 		return s, cmp.Or(err, protocol.Errorf(device.NoReceipt, "this device knows of no payment %s", id))
 	}
 	if s.Kind != protocol.MovedBySpend || s.Status != sales.Saved && s.Status != sales.Confirmed {
