@@ -1,6 +1,7 @@
 package member
 
 import (
+	"strings"
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
@@ -46,7 +47,7 @@ func periodCovered(s *sales.Standing, now protocol.Time) protocol.Time {
 	return protocol.TimeOf(since)
 }
 
-// paidLike returns the account's last payment since a time that has an order's note, or its amount and no other note. It passes over one device's.
+// paidLike returns the account's last payment since a time that has an order's note or its amount. It passes over one device's.
 func paidLike(t *sales.Table, s *sales.Standing, since protocol.Time, but protocol.DeviceID) *sales.Payment {
 	if since == 0 || since > t.Wall {
 		return nil
@@ -54,10 +55,11 @@ func paidLike(t *sales.Table, s *sales.Standing, since protocol.Time, but protoc
 	return t.LastPaid(s.To, since, func(p *sales.Payment) bool {
 		if p.Refund || p.Request != "" || p.Spend.Device == but {
 			return false
-		} else if p.Note != "" && s.Ref != "" {
-			return p.Note == s.Ref
+		} else if s.Ref != "" && strings.EqualFold(p.Note, s.Ref) {
+			return true
 		}
-		return p.Amount == s.Amount
+		forAnother := p.Spend.Device == t.Device && p.Note != "" && s.Ref != "" // A member may not remember another device's note.
+		return p.Amount == s.Amount && !forAnother
 	})
 }
 
@@ -65,7 +67,7 @@ func paidLike(t *sales.Table, s *sales.Standing, since protocol.Time, but protoc
 func checkNotTwice(t *sales.Table, s *sales.Standing, others []sales.Standing) error {
 	for _, o := range others {
 		overlap := o.Next != "" && (o.Last == "" || s.First <= o.Last) && (s.Last == "" || o.Next <= s.Last)
-		if overlap && o.To == s.To && o.Amount == s.Amount && o.Ref == s.Ref && o.Every == s.Every {
+		if overlap && o.To == s.To && o.Amount == s.Amount && strings.EqualFold(o.Ref, s.Ref) && o.Every == s.Every {
 			return protocol.Errorf(device.SeemsRepeated, "nothing was added: the standing order %q pays just the same", o.ID)
 		}
 	}

@@ -29,7 +29,7 @@ func (w *world) stand(p *phone, s step) (said []string, err error) {
 		if later, err := time.ParseDuration(s.after("after")); err == nil {
 			first = w.live.Now().Add(later).UTC().Format(time.DateOnly)
 		}
-		_, repeated, err := add(sales.Schedule{First: first, ID: s.after("named"), To: cmp.Or(w.accounts[s[2]], protocol.AccountID(len(w.accounts)+1)), Amount: s.amount(), Every: s.after("every")}, time.UTC)
+		_, repeated, err := add(sales.Schedule{First: first, ID: s.after("named"), To: cmp.Or(w.accounts[s[2]], protocol.AccountID(len(w.accounts)+1)), Amount: s.amount(), Every: s.after("every"), Ref: s.after("for")}, time.UTC)
 		return []string{map[bool]string{true: "repeated"}[repeated && err == nil]}, err
 	case "stops":
 		return nil, p.CancelStanding(s[2])

@@ -8,7 +8,7 @@ Found by: a model that tested the clients.
 
 **Cause.** The device looked only in its own table, and only as the order was added.
 
-**Fix.** Before an order's first payment, the device reads what it lacks of that period's statement. If another device has made a like payment, the order waits with `seems_repeated` until the member resumes or cancels it.
+**Fix.** Before an order's first payment, the device reads what it lacks of that period's statement. If another device has paid that payee the same amount, or with the same note, the order waits with `seems_repeated` until the member resumes or cancels it.
 
 **Cost.** An order's first payment takes one more read, or on a busy account's new device all the period's pages. If that fails, the order stays due.
 
