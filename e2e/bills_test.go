@@ -57,7 +57,7 @@ func TestTwoDevicesWithSignalPayARequestOnceInAnyForm(t *testing.T) {
 	w.member("shop", "0", "till")
 	w.member("farm", "100", "phone", "laptop")
 	w.do("request --device till 1 --qr-file request.png")
-	for _, request := range []string{"request.png", w.do("request --device till 2 --id hay").Request, w.do("request --device till 4").Request + " --fetch"} {
+	for _, request := range []string{"request.png", w.do("request --device till 2 --id hay").Request, w.do("request --device till 4").Request} {
 		w.do("pay --device phone %s --timeout 1m", request)
 		w.refused("already_paid", "pay --device laptop %s --timeout 1m", request)
 	}
@@ -84,6 +84,15 @@ func TestLong_ALinkIsPaidWithNoSignal(t *testing.T) {
 	w.Stop()
 	paid := w.do("pay --device phone %s --timeout 1h", strings.TrimSpace(w.text("request --device till 9 --link")))
 	w.equal("what the seller takes", w.do("receive --device till %s", paid.Receipt).Amount, 9_00)
+}
+
+func TestLong_AFetchsTimeoutDoesNotHoldUpARequestThatFits(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 1})
+	w.member("shop", "0", "till")
+	w.member("farm", "100", "phone", "laptop")
+	w.Nodes[0].Pause()
+	defer w.Nodes[0].Resume()
+	w.do("pay --device phone %s --fetch --timeout 1h", w.do("request --device till 1").Request)
 }
 
 func TestLong_TheRetryOfALinksPaymentHasItConfirmed(t *testing.T) {

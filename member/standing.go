@@ -176,18 +176,7 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 		return nil, err
 	}
 	defer a.tellUnpaid()
-	due, err := device.Peek(a.Device, func(t *sales.Table) (due []Instalment) {
-		for _, s := range orders {
-			for n, try := range s.DueBy(t.Heard) {
-				due = append(due, Instalment{ID: s.ID, Day: s.Day(try.Day), To: s.To, Amount: s.Amount, try: try, triedBefore: n == 0 && s.Why != protocol.OK})
-				if n == 0 && s.Why == protocol.OK {
-					due[len(due)-1].wary = s.Wary
-				}
-			}
-		}
-		return due
-	})
-	slices.SortStableFunc(due, func(a, b Instalment) int { return cmp.Compare(a.Day, b.Day) })
+	due, err := a.dueOf(orders)
 	stuck := map[string]bool{}
 	for _, one := range due {
 		if stuck[one.ID] || ctx.Err() != nil {
@@ -210,6 +199,23 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 		}
 	}
 	return paid, err
+}
+
+// dueOf lists the payments that some orders are to make, oldest first.
+func (a Account) dueOf(orders []sales.Standing) ([]Instalment, error) {
+	due, err := device.Peek(a.Device, func(t *sales.Table) (due []Instalment) {
+		for _, s := range orders {
+			for n, try := range s.DueBy(t.Heard) {
+				due = append(due, Instalment{ID: s.ID, Day: s.Day(try.Day), To: s.To, Amount: s.Amount, try: try, triedBefore: n == 0 && s.Why != protocol.OK})
+				if n == 0 && s.Why == protocol.OK {
+					due[len(due)-1].wary = s.Wary
+				}
+			}
+		}
+		return due
+	})
+	slices.SortStableFunc(due, func(a, b Instalment) int { return cmp.Compare(a.Day, b.Day) })
+	return due, err
 }
 
 // couldFetch keeps an order that the account cannot afford from costing a request at every sync.

@@ -138,3 +138,24 @@ func TestANewDeviceLooksForAnOrdersFirstPaymentInTheHistoryThatItLacks(t *testin
 		"phone pays shop 0.10 times 200", "phone syncs", "add new to shop replacing till", "new syncs briefly")
 	require.Equal(t, "1 of rent seems_repeated", w.plays("new orders ben 10.00 every month named rent", "new honours"))
 }
+
+func TestAStandingOrdersPaymentIsListedWhereverItsSyncIsKilled(t *testing.T) {
+	pay := func(w *world, a member.Account) {
+		if a.NoteDue() == nil {
+			_, _ = a.PayStanding(t.Context(), w.client())
+		}
+	}
+	killAtEachWrite(t, func(w *world) *phone {
+		office, _ := w.payroll()
+		w.plays("office orders ben 10.00 every day named rent")
+		return office
+	}, pay, func(w *world, office *phone) {
+		pay(w, office.Account)
+		listed := fixture.Must(office.UntoldInstalments())
+		require.Len(t, listed, 1)
+		require.NoError(t, office.ToldInstalments(listed))
+		w.plays("office stops rent", "office orders ben 10.00 every day named rent")
+		pay(w, office.Account)
+		require.Empty(t, fixture.Must(office.UntoldInstalments()))
+	})
+}

@@ -11,7 +11,9 @@ import (
 
 // answers notes the request that the command is to pay. It opens no connection until a node is called.
 func (p *payer) answers(d *device.Device, request member.Draft) (hangUp func()) {
-	if p.request, p.payee = request, request.Payee; p.cmd.Flags().Changed("timeout") {
+	// A --timeout that is meant for a fetch or a name must not hold up a plain request that fits.
+	given := p.cmd.Flags().Changed
+	if p.request, p.payee = request, request.Payee; given("timeout") && (request.Afar || !p.fetch && !given("name")) {
 		p.request.Patience = time.Duration(p.timeout)
 	}
 	transport := dial.New(dial.Options{})

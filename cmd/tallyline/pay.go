@@ -28,7 +28,7 @@ func payCommand() *cobra.Command {
 --name, with --fetch if the payment does not fit, or for a request that another
 of the account's devices could pay too: if there is signal, it asks whether that is
 paid already, and has the payment confirmed at once. It spends about a second on that
-at most, unless the request is a link or you give --timeout.
+at most, unless the request is a link, or you give --timeout without --fetch or --name.
 
 The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.

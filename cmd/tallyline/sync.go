@@ -59,9 +59,10 @@ func syncCommand() *cobra.Command {
 		}
 		r, err := s.refresh(why, nil)
 		own := member.Account{Device: s.device}
+		unnoted := own.NoteDue()
 		standing := own.AfterSync(s.ctx, s.Client, &r)
-		if len(standing) > 0 {
-			own.KeepUntold(standing)
+		if unnoted == nil {
+			standing = nil // untold finds them, unless another sync has listed them
 		}
 		if *wait && err == nil {
 			if r, err = s.waitOutRush(r); err != nil {
@@ -93,21 +94,27 @@ func syncCommand() *cobra.Command {
 }
 
 // untold lists the paid bills and standing orders that no sync has printed yet. They count as told only once the command has printed its answer.
-func untold(cmd *cobra.Command, own member.Account, justHeard []sales.PaidBill, justPaid []member.Instalment) ([]sales.PaidBill, []member.Instalment) {
+func untold(cmd *cobra.Command, own member.Account, justHeard []sales.PaidBill, unnoted []member.Instalment) ([]sales.PaidBill, []member.Instalment) {
 	unlock, err := takeTurn(filepath.Join(folderOf(cmd), "running-sync"))
 	if err != nil {
-		return nil, justPaid // the next sync lists the rest
+		return nil, unnoted // the next sync lists the rest
 	}
-	bills, err := own.Untold(justHeard)
-	standing := own.KeepUntold(justPaid)
-	if err != nil || len(bills)+len(standing) == 0 {
+	bills, billsErr := own.Untold(justHeard)
+	standing, err := own.UntoldInstalments()
+	if billsErr != nil {
+		bills = nil
+	}
+	if err != nil || len(unnoted) > 0 {
+		standing = unnoted
+	}
+	if len(bills)+len(standing) == 0 {
 		unlock()
-		return nil, justPaid
+		return nil, nil
 	}
 	cmd.PostRun = func(*cobra.Command, []string) {
 		defer unlock()
-		_ = own.ToldOf(bills) // or else they come again, marked as repeated
-		own.ToldInstalments(standing)
+		_ = own.ToldOf(bills)             // or else they come again, marked as repeated
+		_ = own.ToldInstalments(standing) // or else they come again
 	}
 	return bills, standing
 }

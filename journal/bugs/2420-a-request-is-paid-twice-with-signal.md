@@ -19,4 +19,4 @@ Found by: a model that reviewed the fixes to bills.
 
 **Cost.** On such an account, paying a request with signal takes a read and a confirmation before the receipt shows, and about 300 bytes of the device's budget. That adds at most 1.3 s, or in the service three seconds for each answer that does not come. A connection that is too slow to answer in that time counts as no signal. On one machine, `pay` took 0.04 s with a healthy committee, 0.02 s with none, and 0.72 s with all its nodes paused.
 
-**Tests.** `TestTwoDevicesWithSignalPayARequestOnceInAnyForm`, `TestARequestIsAskedAboutAsItIsPaidAndItsPaymentIsConfirmedAtOnce`, `TestTheServiceAndAnotherDevicePayARequestOnce`, `TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly`, `TestTwoSilentNodesLetNoRequestBePaidTwice`, `TestALiarCannotUseUpTheTimeForAskingAboutARequest`, and the transcript "So does the payment of a plain request".
+**Tests.** `TestTwoDevicesWithSignalPayARequestOnceInAnyForm`, `TestARequestIsAskedAboutAsItIsPaidAndItsPaymentIsConfirmedAtOnce`, `TestTheServiceAndAnotherDevicePayARequestOnce`, `TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly`, `TestLong_AFetchsTimeoutDoesNotHoldUpARequestThatFits`, `TestTwoSilentNodesLetNoRequestBePaidTwice`, `TestALiarCannotUseUpTheTimeForAskingAboutARequest`, and the transcript "So does the payment of a plain request".

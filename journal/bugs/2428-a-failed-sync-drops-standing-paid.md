@@ -8,8 +8,8 @@ Found by: a model, by reading.
 
 **Cause.** The list was only in the command's memory.
 
-**Fix.** The command keeps it in the table until a sync has printed it, as it does `bills_paid`.
+**Fix.** Before it pays, the command notes in the table what is due. Each sync lists those that have since been paid and not printed. A first fix noted them after paying, and a reviewer's kills then lost 13 of 60.
 
 **Cost.** A sync that pays an order writes to the table twice more. One that is killed just after printing lists the same `seq` again.
 
-**Test.** `TestAStandingOrdersPaymentIsListedByTheFirstSyncThatSucceeds`.
+**Tests.** `TestAStandingOrdersPaymentIsListedByTheFirstSyncThatSucceeds` and `TestAStandingOrdersPaymentIsListedWhereverItsSyncIsKilled`.
