@@ -67,6 +67,7 @@ type Transfer struct {
 
 	line  Line            // where it was confirmed, if it was
 	early protocol.Amount // what was refunded of it as a part or as an excess, and so no longer counts towards its bill
+	spare protocol.Amount // how much of early was an excess
 	// needless says that it paid the whole bill, and was paid back while the shop kept a part that it had besides.
 	needless bool
 }
@@ -93,7 +94,7 @@ func (p *Transfer) walk(c *codec.Codec) {
 	codec.Blob(c, &p.Why)
 	codec.Optional(c, &p.From, func(from *protocol.AccountID, c *codec.Codec) { codec.Number(c, from) })
 	codec.Number(c, &p.To)
-	codec.Signed(c, &p.Amount, &p.Refunded, &p.early)
+	codec.Signed(c, &p.Amount, &p.Refunded, &p.early, &p.spare)
 	c.Flag(&p.needless)
 	p.line.Stamp.Walk(c)
 	codec.Signed(c, &p.line.At)

@@ -21,7 +21,7 @@ func (t *Table) reckon(b Issued) *Issued {
 	for i, kept := range t.lessRefunds(parts) {
 		p := t.transfer(kept.Sale, t.judge(kept.Sale))
 		was := known[p.spend()]
-		p.needless = was.needless
+		p.needless, p.spare = was.needless, was.spare
 		if p.Refunded, p.early = parts[i].amount-kept.amount, was.early; was.line != (Line{}) && (was.line.At <= t.Floor.At || was.line.At <= t.lostAt && t.mayLackPartsOf(&b)) {
 			p.Refunded = max(p.Refunded, was.Refunded) // its refunds may have left the window, or been lost
 		}
@@ -105,15 +105,17 @@ func (b *Issued) sortRefunds(known map[string]Transfer) {
 // giveBack takes the largest refunds of whole payments that fit in a bill's excess to be refunds of that.
 func (b *Issued) giveBack(excess protocol.Amount) {
 	var refunded []*Transfer
-	for i, p := range b.Payments {
-		if p.good() && p.late() > 0 && p.Refunded == p.Amount {
-			refunded = append(refunded, &b.Payments[i])
+	for i := range b.Payments {
+		if p := &b.Payments[i]; p.good() && p.Refunded == p.Amount {
+			p.early, excess, p.spare = p.early-p.spare, excess+p.spare, 0 // so that their order makes no difference
+			refunded = append(refunded, p)
 		}
 	}
 	slices.SortStableFunc(refunded, func(p, q *Transfer) int { return cmp.Compare(q.late(), p.late()) })
 	for _, p := range refunded {
 		if p.late() <= excess {
-			p.early, excess = p.Refunded, excess-p.late()
+			p.spare = p.late()
+			p.early, excess = p.Refunded, excess-p.spare
 		}
 	}
 }
@@ -145,9 +147,12 @@ func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
 	refunded := map[string]protocol.Amount{}
 	for _, r := range refunds {
 		refunded[spendName(r.Refund)] += r.Amount
-		then := Issued{Asked: b.Asked}
+		then, original := Issued{Asked: b.Asked}, Transfer{}
+		if i := slices.IndexFunc(b.Payments, func(p Transfer) bool { return p.spend() == spendName(r.Refund) }); i >= 0 {
+			original = b.Payments[i]
+		}
 		for _, p := range b.Payments {
-			if was, had := known[p.spend()]; had || p.confirmedBefore(r) {
+			if was, had := known[p.spend()]; had || p.confirmedBefore(r, original) {
 				p.Refunded = min(p.Refunded, max(was.Refunded, refunded[p.spend()]))
 				then.Payments, known[p.spend()] = append(then.Payments, p), Transfer{ID: p.ID, Refunded: was.Refunded}
 			}
@@ -157,16 +162,17 @@ func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
 			known[p.spend()] = p
 		}
 		for i, p := range b.Payments {
-			b.Payments[i].early, b.Payments[i].needless = known[p.spend()].early, known[p.spend()].needless
+			sorted := known[p.spend()]
+			b.Payments[i].early, b.Payments[i].spare, b.Payments[i].needless = sorted.early, sorted.spare, sorted.needless
 		}
 	}
 }
 
 // confirmedBefore reports whether a payment came before a refund was made, which may be long before that was confirmed.
-// If the refund does not say, only its date can. That rests on two clocks, so it must leave no doubt.
-func (p Transfer) confirmedBefore(refund *Sale) bool {
+// If it came after the original, and the refund does not say, only its date can. That rests on two clocks, so it must leave no doubt.
+func (p Transfer) confirmedBefore(refund *Sale, original Transfer) bool {
 	return p.line != Line{} && p.line.Stamp.Height <= refund.Line.Stamp.Height &&
-		(refund.Ref == ofAPaidBill || p.line.At.Add(ShowWithin).Std().Unix() < refund.Time)
+		(p.line.Stamp.Height <= original.line.Stamp.Height || refund.Ref == ofAPaidBill || p.line.At.Add(ShowWithin).Std().Unix() < refund.Time)
 }
 
 // covered reports whether the bill is paid, if the payments that are pending turn out to be good.
