@@ -31,12 +31,12 @@ func (a Account) Order(s sales.Schedule, zone *time.Location) (order sales.Stand
 	return order, repeated, err
 }
 
-// OrderAnyway is Order for a member who knows of the other payments.
+// OrderAnyway is Order for a member who means it despite the orders and payments that the device knows of.
 func (a Account) OrderAnyway(s sales.Schedule, zone *time.Location) (order sales.Standing, repeated bool, err error) {
 	return a.order(s, zone, false)
 }
 
-func (a Account) order(s sales.Schedule, zone *time.Location, wary bool) (order sales.Standing, repeated bool, err error) {
+func (a Account) order(s sales.Schedule, zone *time.Location, careful bool) (order sales.Standing, repeated bool, err error) {
 	if err := a.checkPayable(s); err != nil {
 		return order, false, err
 	}
@@ -44,16 +44,20 @@ func (a Account) order(s sales.Schedule, zone *time.Location, wary bool) (order 
 	if err != nil {
 		return order, false, err
 	}
-	skipsFirst := wary && a.hasPaidFirstDay(s, zone)
+	skipsFirst := a.hasPaidFirstDay(s, zone)
 	order, err = a.Device.EditStanding(s.ID, func(t *sales.Table, order *sales.Standing) (err error) {
 		if repeated = order.ID != ""; !repeated {
 			*order, err = draftOrder(t, s, zone, len(others))
-			if t.Vouch(order); err != nil || !wary {
+			if t.Vouch(order); err != nil {
 				return err
 			} else if !skipsFirst {
 				order.Wary = periodCovered(order, t.Now)
 			}
-			err = checkNotTwice(t, order, others)
+			if careful {
+				err = checkNotTwice(t, order, others)
+			} else if known := paidLike(t, order, order.Wary, t.Device); known != nil {
+				order.Wary = protocol.Time(known.Time).Add(protocol.PeriodOf(time.Second))
+			}
 		} else if s.ID, s.First = order.ID, cmp.Or(s.First, order.First); s != order.Schedule {
 			err = protocol.Errorf(device.NameUsed, "this device has another standing order called %q; cancel that one first, or choose a new name", s.ID)
 		}
