@@ -31,12 +31,12 @@ func (a Account) Order(s sales.Schedule, zone *time.Location) (order sales.Stand
 	return order, repeated, err
 }
 
-// OrderAnyway is Order for a member who knows of the other payments.
+// OrderAnyway is Order for a member who means it despite the orders and payments that the device knows of.
 func (a Account) OrderAnyway(s sales.Schedule, zone *time.Location) (order sales.Standing, repeated bool, err error) {
 	return a.order(s, zone, false)
 }
 
-func (a Account) order(s sales.Schedule, zone *time.Location, wary bool) (order sales.Standing, repeated bool, err error) {
+func (a Account) order(s sales.Schedule, zone *time.Location, careful bool) (order sales.Standing, repeated bool, err error) {
 	if err := a.checkPayable(s); err != nil {
 		return order, false, err
 	}
@@ -44,16 +44,20 @@ func (a Account) order(s sales.Schedule, zone *time.Location, wary bool) (order 
 	if err != nil {
 		return order, false, err
 	}
-	skipsFirst := wary && a.hasPaidFirstDay(s, zone)
+	skipsFirst := a.hasPaidFirstDay(s, zone)
 	order, err = a.Device.EditStanding(s.ID, func(t *sales.Table, order *sales.Standing) (err error) {
 		if repeated = order.ID != ""; !repeated {
 			*order, err = draftOrder(t, s, zone, len(others))
-			if t.Vouch(order); err != nil || !wary {
+			if t.Vouch(order); err != nil {
 				return err
 			} else if !skipsFirst {
 				order.Wary = periodCovered(order, t.Now)
 			}
-			err = checkNotTwice(t, order, others)
+			if careful {
+				err = checkNotTwice(t, order, others)
+			} else if known := paidLike(t, order, order.Wary, t.Device); known != nil {
+				order.Wary = protocol.Time(known.Time).Add(protocol.PeriodOf(time.Second))
+			}
 		} else if s.ID, s.First = order.ID, cmp.Or(s.First, order.First); s != order.Schedule {
 			err = protocol.Errorf(device.NameUsed, "this device has another standing order called %q; cancel that one first, or choose a new name", s.ID)
 		}
@@ -176,18 +180,7 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 		return nil, err
 	}
 	defer a.tellUnpaid()
-	due, err := device.Peek(a.Device, func(t *sales.Table) (due []Instalment) {
-		for _, s := range orders {
-			for n, try := range s.DueBy(t.Heard) {
-				due = append(due, Instalment{ID: s.ID, Day: s.Day(try.Day), To: s.To, Amount: s.Amount, try: try, triedBefore: n == 0 && s.Why != protocol.OK})
-				if n == 0 && s.Why == protocol.OK {
-					due[len(due)-1].wary = s.Wary
-				}
-			}
-		}
-		return due
-	})
-	slices.SortStableFunc(due, func(a, b Instalment) int { return cmp.Compare(a.Day, b.Day) })
+	due, err := a.dueOf(orders)
 	stuck := map[string]bool{}
 	for _, one := range due {
 		if stuck[one.ID] || ctx.Err() != nil {
@@ -210,6 +203,23 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 		}
 	}
 	return paid, err
+}
+
+// dueOf lists the payments that some orders are to make, oldest first.
+func (a Account) dueOf(orders []sales.Standing) ([]Instalment, error) {
+	due, err := device.Peek(a.Device, func(t *sales.Table) (due []Instalment) {
+		for _, s := range orders {
+			for n, try := range s.DueBy(t.Heard) {
+				due = append(due, Instalment{ID: s.ID, Day: s.Day(try.Day), To: s.To, Amount: s.Amount, try: try, triedBefore: n == 0 && s.Why != protocol.OK})
+				if n == 0 && s.Why == protocol.OK {
+					due[len(due)-1].wary = s.Wary
+				}
+			}
+		}
+		return due
+	})
+	slices.SortStableFunc(due, func(a, b Instalment) int { return cmp.Compare(a.Day, b.Day) })
+	return due, err
 }
 
 // couldFetch keeps an order that the account cannot afford from costing a request at every sync.

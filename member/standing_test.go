@@ -29,7 +29,7 @@ func (w *world) stand(p *phone, s step) (said []string, err error) {
 		if later, err := time.ParseDuration(s.after("after")); err == nil {
 			first = w.live.Now().Add(later).UTC().Format(time.DateOnly)
 		}
-		_, repeated, err := add(sales.Schedule{First: first, ID: s.after("named"), To: cmp.Or(w.accounts[s[2]], protocol.AccountID(len(w.accounts)+1)), Amount: s.amount(), Every: s.after("every")}, time.UTC)
+		_, repeated, err := add(sales.Schedule{First: first, ID: s.after("named"), To: cmp.Or(w.accounts[s[2]], protocol.AccountID(len(w.accounts)+1)), Amount: s.amount(), Every: s.after("every"), Ref: s.after("for")}, time.UTC)
 		return []string{map[bool]string{true: "repeated"}[repeated && err == nil]}, err
 	case "stops":
 		return nil, p.CancelStanding(s[2])
@@ -137,4 +137,25 @@ func TestANewDeviceLooksForAnOrdersFirstPaymentInTheHistoryThatItLacks(t *testin
 	w.plays("open shop 100.00 till spare", "open ana 100.00 phone", "open ben 0.00", "till orders ben 10.00 every month named rent", "till honours confirming",
 		"phone pays shop 0.10 times 200", "phone syncs", "add new to shop replacing till", "new syncs briefly")
 	require.Equal(t, "1 of rent seems_repeated", w.plays("new orders ben 10.00 every month named rent", "new honours"))
+}
+
+func TestAStandingOrdersPaymentIsListedWhereverItsSyncIsKilled(t *testing.T) {
+	pay := func(w *world, a member.Account) {
+		if a.NoteDue() == nil {
+			_, _ = a.PayStanding(t.Context(), w.client())
+		}
+	}
+	killAtEachWrite(t, func(w *world) *phone {
+		office, _ := w.payroll()
+		w.plays("office orders ben 10.00 every day named rent")
+		return office
+	}, pay, func(w *world, office *phone) {
+		pay(w, office.Account)
+		listed := fixture.Must(office.UntoldInstalments())
+		require.Len(t, listed, 1)
+		require.NoError(t, office.ToldInstalments(listed))
+		w.plays("office stops rent", "office orders ben 10.00 every day named rent")
+		pay(w, office.Account)
+		require.Empty(t, fixture.Must(office.UntoldInstalments()))
+	})
 }
