@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -85,8 +86,15 @@ func (l *jammedLink) Connect(ctx context.Context, node protocol.Node) (time.Dura
 }
 
 func TestInAJamAWalletCallsSeldomOverManySyncsButItsMemberNeedNotWait(t *testing.T) {
+	for seed := range uint64(20) {
+		waitOutAJam(t, seed)
+	}
+}
+
+func waitOutAJam(t *testing.T, seed uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		phone := newTown(t).member()
+		phone.config.Random = rand.New(rand.NewPCG(seed, 0)).Int64N
 		link, began := &jammedLink{Transport: phone.config.Transport}, time.Now()
 		phone.config.Transport = link
 		time.AfterFunc(9*time.Minute, func() {
