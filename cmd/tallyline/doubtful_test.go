@@ -31,18 +31,21 @@ func TestATypedFileThatMayMeanOtherAmountsIsRefused(t *testing.T) {
 				"invoice\n@A,380,\n@B,410,50\n@C,400,|invoice no\n@A,380.00,20451\n@B,10,500\n@C,900.00,20460|revised\n@A,1900,2020\n@B,400,400"),
 			filled("account,amount,ref\n%s", "@A,380.00,101\n@B,12,500|@A,380.25,101\n@B,412,50\n@C,400.75,103|@A,125,432\n@B,98,750\n@C,110,200|@A,412,75\n@B,380,25\n@C,99,2|"+
 				"@A,380.00,wages\n@B,412,50 overtime|@A,380.00,wages\n@B,12,50 tallies|@A,380,milk\n@B,1,250 G. Smith|@A,380,milk\n@B,1,250円|@A,380,milk\n@B,1,250Ft"),
+			{"account,amount,invoice no\n@A,380.00,20451\n@B,410,50\n@C,95,75", "account,amount,ref\n@A,380.00,wages\n@B,412,50 January"},
+			filled("account;amount;%s\n@A;380;300", "Pay after tax|Net pay after last advance|importe IVA incluido|Amount inc VAT|Amount + VAT|Total incl VAT"),
 			filled("%s\naccount,amount\n@A,380", "All Amounts In British Pence|Amounts in Tally Cents|Wages (Thousand Tallies)|Unit: Thousand Dong|Currency: Thousand Won"),
-			filled("account,Amount (%s)\n@A,380", "EUR 1000|thous.|tkr|€ct|2 implied decimals|per cent|hour|per litre|Rs in lacs"),
+			filled("account,Amount (%s)\n@A,380", "EUR 1000|thous.|tkr|€ct|2 implied decimals|per cent|hour|per litre|Rs in lacs|Thou.|Hour|千"),
 			filled("account;%s\n@A;380;300", "Amount (gross);Amount after tax|Amount;Amount after tax|Amount (excl. VAT);Amount incl VAT|importe;importe con IVA|amount;Net pay (less prior advance)"),
 		},
 		"limits": {
-			{"@B;Ben;2025\naccount;name;limit\n@A;Al;1900"},
+			{"@B;Ben;2025\naccount;name;limit\n@A;Al;1900", "account;limit;New limit agreed at last meeting\n@A;500;900"},
 			filled("account;limit;New limit (%s)\n@A;500;900", "agreed at last meeting|replaces old"),
 		},
 		"members": {
 			filled("name,limit\n%s", "Elm,900\nOffice total,900\nAsh,300\nYew,450|Co-op total,1000\nElm,100\nOak,200\nAsh,700|Total co-op,1500\nElm,500\nOak,500\nAsh,500|"+
 				"Elm,100\nOak,200\nAsh,730\nYew,50\nCo-op total,1030|Elm,100\nOak,200\nAsh,730\nYew,50\nCompany total,48730"),
-			filled("name;limit;Balance (%s)\nElm;100;50.00\nOak;100;(50.00)", "credits in brackets|- = credit|+ = in the red|opposite sign|credit used|overdraft|Overdraft|unpaid|por cobrar"),
+			{"Tom Page,2020\nname,limit\nAnn,100", "name,limit\nElm,900\nShop total,900\nAsh,300", "name,limit\nElm,100\nOak,200\nFarm total,48730"},
+			filled("name;limit;Balance (%s)\nElm;100;50.00\nOak;100;(50.00)", "credits in brackets|- = credit|+ = in the red|opposite sign|credit used|overdraft|Overdraft|unpaid|por cobrar|OVERDRAFT|UNPAID|borrowings|liabilities|欠款"),
 		},
 	} {
 		for _, files := range groups {
@@ -65,6 +68,13 @@ func TestAMemberWhoOnlySoundsLikeATotalIsRead(t *testing.T) {
 	}
 }
 
+func TestAPlainFileOfWagesIsRead(t *testing.T) {
+	for _, text := range append(filled("account,Amount (%s)\n@A,380", "tally|US dollars|Ferrowmere tallies|to be paid"),
+		"account,amount,hours\n@A,380.25,39\n@B,400,40\n@C,356.75,37", "Payroll - Thousand Oaks Farm\naccount,amount\n@A,380") {
+		assert.NoError(t, readTyped(t, "batch", text), text)
+	}
+}
+
 func TestEveryFileThatVersionTwoReadRightlyIsRead(t *testing.T) {
 	if knownbug.Shown(t, 2543, "is refused") {
 		return
@@ -72,6 +82,17 @@ func TestEveryFileThatVersionTwoReadRightlyIsRead(t *testing.T) {
 	for _, text := range []string{"account,amount,ref\n@A,380,10 loaves\n@B,40,milk", "account,Amount (two weeks)\n@A,380"} {
 		if readTyped(t, "batch", text) != nil {
 			t.Errorf("%q is refused", text)
+		}
+	}
+}
+
+func TestNoTypedFileIsReadOtherwiseThanItWasMeant(t *testing.T) {
+	if knownbug.Shown(t, 2545, "is read") {
+		return
+	}
+	for _, text := range filled("account,amount,ref\n%s", "@A,125,432\n@B,231,874\n@C,118,500|@A,380.00,wages\n@B,412,50 repairs") {
+		if readTyped(t, "batch", text) == nil {
+			t.Errorf("%q is read", text)
 		}
 	}
 }

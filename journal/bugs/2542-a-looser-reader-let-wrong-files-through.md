@@ -21,6 +21,6 @@ Members such as `J. West` were also taken for totals, and are read again.
 
 **Fix.** Every word in brackets must again be known, but for one that looks like the unit's name. A balance may have no remark.
 
-**Cost.** More right files are refused: [2543](2543-right-files-are-refused-as-doubtful.md). A part of a unit whose name is on no list, and looks like a unit's, is still taken for the unit.
+**Cost.** More right files are refused: [2543](2543-right-files-are-refused-as-doubtful.md). The same tester then found more files of each kind. Most are now refused, and the rest are [2545](2545-some-cut-amounts-are-still-paid.md).
 
 **Tests.** `TestATypedFileThatMayMeanOtherAmountsIsRefused` and `TestAMemberWhoOnlySoundsLikeATotalIsRead`, in `cmd/tallyline`.

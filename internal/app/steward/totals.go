@@ -152,7 +152,7 @@ func (row listed) isNamedTotal(previous listed) bool {
 	case row.Limit == 0 && row.Balance != 0, slices.ContainsFunc(previous.Cells, isGroup): // in the first, only the balances were added up
 		return true
 	}
-	return !row.isCalled(tradeWords) && (row.holders < 3 || row.lacking)
+	return strings.HasSuffix(row.Name, " total") || !row.isCalled(tradeWords) && (row.holders < 3 || row.lacking)
 }
 
 // isEnrolled reports whether a row has what only a member has: an old number, a key, or an address for mail.

@@ -17,7 +17,7 @@ var (
 	// laterWords say that they take the place of another's.
 	laterWords = strings.Fields("new net final closing ending end carried revised corrected adjusted updated proposed approved agreed amended payable nuevo neto")
 	// workedWords say that they are worked out from another's, and pastWords that they are of another time.
-	workedWords = strings.Fields("after incl including with plus less con")
+	workedWords = strings.Fields("after inc incl including incluido with plus less con")
 	pastWords   = strings.Fields("ytd previous prior last old")
 )
 
@@ -33,10 +33,11 @@ func (c Column) isRival(heading, other string, follows bool) bool {
 		return akin && len(rest) == 1 && slices.Contains(laterWords, rest[0])
 	}
 	later := HasWord(other, laterWords...) && (akin || slices.Contains(laterWords, name) && name != "end" || HasWord(other, "pay", "forward")) || name == "change to"
-	if _, remark, _ := strings.Cut(other, "("); HasWord(name, pastWords...) || startsWith(remark, pastWords) {
+	if _, remark, _ := strings.Cut(other, "("); HasWord(name, pastWords...) && !startsWith(name, []string{"new"}) && !HasWord(name, workedWords...) || startsWith(remark, pastWords) {
 		return false
 	} else if follows {
-		later = later || akin && (len(rest) == 0 || HasWord(other, workedWords...)) || slices.Contains(c.Results, strings.Join(rest, " "))
+		worked := (akin || HasWord(other, c.Results...)) && (HasWord(other, workedWords...) || strings.Contains(other, "+"))
+		later = later || akin && len(rest) == 0 || worked || slices.Contains(c.Results, strings.Join(rest, " "))
 	} else if slices.Equal(rest, []string{"net"}) {
 		later = false
 	}

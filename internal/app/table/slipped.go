@@ -153,7 +153,7 @@ func (t *Table) isLikelierJoined(cells []string, c cut) bool {
 	switch {
 	case c.after[0] == '0' && (!isCode || strings.Trim(c.after, "0") == "") && !startsWithDate(cells[c.at+1]):
 		return true
-	case c.words == "" && !next.Amount && amounts.decimalPoints == others && others > 0: // it alone has no decimals
+	case c.words == "" && !next.Amount && amounts.pointed && amounts.padded: // others are written as 380.00
 		return true
 	case c.isMeasure() && !(len(c.before) == 1 && c.marksThousands()):
 		return false
@@ -181,12 +181,17 @@ func (t *Table) belongs(cells []string, at int, c cut) bool {
 	case len(cells) > len(t.Headings) && all.widths[len(cells)] < all.rows:
 		return false
 	case s.kind == worded && isTail:
+		if IsWhen(c.words) && len(c.after) == 2 && c.after > "31" { // no day of a month
+			return false
+		}
 		isDate := IsWhen(cells[at]) || startsWithDate(cells[at]) && column.all.like(s) > 1
 		if isKnown := HasWord(t.Headings[at], addressWords...) || isDate || c.isMeasure() || c.isUnlikely(); isKnown || c.marksThousands() {
 			return isKnown
 		}
 		isCount := !isRound(c.after) && strings.HasSuffix(c.words, "s") || len(c.after) == 1
 		return isCount || column.sure.like(s) > 0 || all.columns[c.at].pointed && strings.HasSuffix(c.words, "s") || street.MatchString(" "+cells[at])
+	case isTail && !t.columnAt(at).Amount && column.holds == NoNumbers && all.columns[c.at].pointed && column.all[s] == 1: // no other has its length
+		return false
 	case t.columnAt(at).Amount, column.sure.like(s) > 0, all.isFull(at) && 2*column.likely.like(s) >= all.rows, all.holdsTicks(at), all.isSerial(at):
 		return true
 	case !isTail: // It would have come from the column before.

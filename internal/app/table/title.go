@@ -33,7 +33,7 @@ var (
 func (t *Table) isStrayRow(line string) bool {
 	byAccount := slices.ContainsFunc(t.columns, func(c Column) bool { return c.Account })
 	cells, _ := newReader(line, t.separator).Read() // a line that cannot be read has no cells
-	mayHaveYear := HasWord(line, labelWords...) || len(period.FindAllString(line, 2)) == 2
+	mayHaveYear := startsWith(line, labelWords) || followsLabel(cells, max(len(cells)-1, 0)) || len(period.FindAllString(line, 2)) == 2
 	if byAccount {
 		mayHaveYear = !t.columnAt(slices.IndexFunc(cells, func(cell string) bool { return isAccount(strings.TrimSpace(cell)) })).Account
 	}

@@ -86,7 +86,7 @@ func (c Column) unitOf(heading string) (unit string, plain bool) {
 		switch {
 		case isScale(word), HasWord(word, measureWords...):
 			return "", false
-		case IsCurrency(word):
+		case IsCurrency(word), HasWord(word, "tally", "tallies"):
 			unit = word
 		case HasWord(word, remarkWords...):
 			remarks++
@@ -94,7 +94,7 @@ func (c Column) unitOf(heading string) (unit string, plain bool) {
 			unknown = append(unknown, word)
 		}
 	}
-	if len(unknown) == 1 && unit == "" && remarks == 0 && c.mayBeCalled(unknown[0], HasWord(note, "credits", "units")) {
+	if len(unknown) == 1 && !IsCurrency(unit) && remarks == 0 && c.mayBeCalled(unknown[0], HasWord(note, "credits", "units", "tallies")) {
 		unit, unknown = unknown[0], nil
 	}
 	name, _, _ := strings.Cut(heading, "(")
@@ -105,10 +105,12 @@ func (c Column) unitOf(heading string) (unit string, plain bool) {
 // mayBeCalled reports whether a word looks like the name of a unit, and not like a short form or a remark.
 func (c Column) mayBeCalled(word string, ofCredits bool) bool {
 	first, _ := utf8.DecodeRuneInString(word)
-	if c.Signed && HasWord(word, debtWords...) || strings.ContainsFunc(word, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsMark(r) }) {
+	if strings.ContainsFunc(word, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsMark(r) }) {
 		return false
+	} else if c.Signed { // Any other word might mean debts.
+		return ofCredits && unicode.IsUpper(first)
 	}
-	return strings.HasSuffix(word, "s") || word == strings.ToUpper(word) || !unicode.Is(unicode.Latin, first) || unicode.IsUpper(first) && (ofCredits || !c.Signed)
+	return strings.HasSuffix(word, "s") || unicode.IsUpper(first) || !unicode.Is(unicode.Latin, first)
 }
 
 // namesScale reports whether a line of prose speaks of parts or multiples of a unit, as "Ten Cent Store" does not.
@@ -122,7 +124,7 @@ func namesScale(line string) bool {
 		}
 		for at, word := range words {
 			if HasWord(word, scaleWords...) {
-				if before, _, _ := strings.Cut(line, word); HasWord(before, leadWords...) || strings.Contains(line, "("+phrase) || !isName(at) || !isName(at-1) && !isName(at+1) {
+				if before, _, _ := strings.Cut(line, word); HasWord(before[strings.LastIndex(before, "-")+1:], leadWords...) || strings.Contains(line, "("+phrase) || !isName(at) || !isName(at-1) && !isName(at+1) {
 					return true
 				}
 			} else if endsUnit := at == len(words)-1 || HasWord(words[at+1], "de", "unit", "units") || IsCurrency(words[at+1]); isScale(word) && endsUnit &&

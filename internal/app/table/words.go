@@ -5,7 +5,7 @@ import "ferrowmere.coop/tallyline/protocol"
 // These are the words by which a file says what its numbers are.
 var (
 	// measureWords name a quantity that is not money.
-	measureWords = protocol.Words("hours hrs hr h minutes mins days weeks months shifts nights qty quantity pcs pieces items dozen dozens percent bags boxes crates sacks bales " +
+	measureWords = protocol.Words("hours hour hrs hr h minutes mins days weeks months shifts nights qty quantity pcs pieces items dozen dozens percent bags boxes crates sacks bales " +
 		"kg kilos g grams lb lbs tonnes tons litres liters km acres hectares horas días semanas meses cantidad heures jours quantité stunden tage menge anzahl giorni dias uren godziny часы")
 	// codeWords head a column that numbers things.
 	codeWords = protocol.Words("no nr num number id code invoice order week wk month year period age count shares phone tel telephone mobile zip postcode " +
@@ -22,18 +22,15 @@ var (
 	// scaleWords name a part or a multiple of a unit.
 	scaleWords = protocol.Words("cent cents eurocent eurocents centavo centavos céntimo céntimos centésimos centime centimes centesimi centen pence penny pennies paise paisa " +
 		"kobo pesewas ngwee tambala satang piastres piasters kuruş grosz grosze groszy groszach rappen kopeks kopecks kopeken копейки копеек копейках коп stotinki agorot millimes " +
-		"subunit subunits tenths hundred hundreds hundredths thous thousand lacs thousands thousandths million millions billions lakh lakhs crore crores 000s " +
+		"subunit subunits tenths hundred hundreds hundredths thou thous 千 万 萬 thousand lacs thousands thousandths million millions billions lakh lakhs crore crores 000s " +
 		"millones millares milliers milhares milhões migliaia milioni tausend tausende millionen tsd duizend duizenden tys tysiącach тыс тысячах млн")
 	// shortScales do so only where a unit is expected, since they are also names, initials or plain words.
 	shortScales = protocol.Words("c ct cts ctvs p gbx zac gr k m mn mln mm mio bn mil mille miles mila ribu juta elfu tens minor smallest " +
 		"sen senti sente santim fen fils öre øre bani thebe tiyin fillér haléře")
 	// unitWords and remarkWords are all that a heading may say in brackets, besides a date and the unit's name. A remark might turn the sign of a balance.
-	unitWords   = protocol.Words("in en em unit units unidades credit credits créditos as at of on de current optional required rounded")
-	remarkWords = protocol.Words("net neto gross bruto new to pay for total due paid payable wage wages salary max maximum before after incl including excl excluding tax vat " +
+	unitWords   = protocol.Words("in en em unit units unidades closing us credit credits créditos as at of on de current optional required rounded")
+	remarkWords = protocol.Words("net neto gross bruto new to be pay for total due paid payable wage wages salary max maximum before after incl including excl excluding tax vat " +
 		"deductions per week weekly month monthly ending agreed see note do not edit")
-	// debtWords say that a number above zero may be a debt.
-	debtWords = protocol.Words("debit debits debt debts debtor debtors owe owes owed owing due dues outstanding arrears overdrawn overdrafts loans brackets parentheses receivable receivables negative minus reversed inverted " +
-		"debe deuda deudas deudor débito dívida devedor soll schuld schulden dette dettes dû débiteur dare debet winien долг дебет")
 	// leadWords come before a unit.
 	leadWords = protocol.Words("in en em w в are as of unit units currency amount amounts figures values sums limit limits balance balances wages pay payroll")
 	// labelWords come before a number in a title.
