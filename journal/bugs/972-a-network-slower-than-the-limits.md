@@ -41,7 +41,11 @@ At 10 s, commands were already judged by times 59 s old, and a longer wait chang
 
 **What is open.** Beyond 10 s each way no link opens, and from about 9 s nothing is confirmed. We have shown only that some limit must remain, at 25 to 30 s. At 8 s a confirmation outlasts a node's longest wait of a minute, so the caller must ask again, and nodes report a lost quorum between blocks.
 
+There is a fix left to try. In single runs on virtual time with `MaxTrip` at 50 s, the same committee confirmed at 9, 12 and 15 s. With `slowest` in `internal/tempo` at 25 s as well, it confirmed at 18 s, but not at 22 s.
+That was not kept, since it lengthens every wait below, and the fault tests have not been run with it.
+
 **Cost.** No format changed. A dial to a silent address keeps its socket for 20 s and not 10. A stranger can hold a place for a handshake for 25 s and not 15, until the door is full.
+A node that lacks a decided bundle asks for reports every 2 s, so it can have about 75 calls open to a silent liar, where it had 22.
 A liar that a change needs, as a change of rules needs every node, can put its refusal off for about three minutes.
 
 **Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay`, `TestADialWaitsLongerOnlyWhileItsAddressIsKnownToBeSlow`, `TestAStartingNodeGetsAReportOverASlowPath`, `TestAStartingNodeAsksAgainWhileItsFirstCallStillWaits`, `TestPeersThatAreEightSecondsAwayAreHeardAboutADamagedBlock`,
