@@ -139,7 +139,7 @@ func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cl
 		}
 		return source.CopySettingsTo(target)
 	}})
-	if restoring && height > 0 && errors.Is(err, disk.ErrDamaged) {
+	if restoring && height > 0 && (errors.Is(err, disk.ErrDamaged) || errors.Is(err, store.ErrUnfinished)) {
 		_, checkpointErr := copyCheckpoint(source, target)
 		return nil, errors.Join(fmt.Errorf("%w, so %s has only the backup's first %d blocks; its node can be started, and fetches the rest if its peers have them; if none has, try another backup", err, to, height), checkpointErr)
 	} else if err != nil {

@@ -315,6 +315,13 @@ func TestACopyThatWasNeverFinishedFailsItsAudit(t *testing.T) {
 		require.ErrorIs(t, err, disk.ErrDamaged)
 		require.ErrorContains(t, auditOf(dir), "never finished")
 	}
+	for _, restoring := range []bool{false, true} {
+		second := filepath.Join(t.TempDir(), "second")
+		_, err := copyFolder(t.Context(), backup, second, false, restoring)
+		require.ErrorContains(t, err, "never finished")
+		require.ErrorContains(t, auditOf(second), "never finished")
+		require.Equal(t, archiveFiles(backup), archiveFiles(second), "what there is must still be copied")
+	}
 
 	flipNewestVolume(t, node.Dir, last)
 	fixture.Must(copyNode(t.Context(), node.Dir, backup, false))

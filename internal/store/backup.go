@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -28,6 +29,7 @@ type CopyWatcher struct {
 // it stops at any that the source has beyond its end. A copy that is refused is not changed. The watcher may be nil.
 func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatcher) (height uint64, err error) {
 	watcher = cmp.Or(watcher, new(CopyWatcher))
+	unfinished := checkFinished(fsys, from) // What such a source has is copied all the same.
 	source, err := archive.OpenReader(fsys, fsys.PathJoin(from, archiveFolder))
 	if err != nil {
 		return 0, err
@@ -63,7 +65,7 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatch
 	if err == nil {
 		err = target.CopyFrom(ctx, source, watcher.Progress)
 	}
-	if err = errors.Join(err, target.Close()); err == nil {
+	if err = errors.Join(err, target.Close(), unfinished); err == nil {
 		err = markFinished(fsys, to)
 	}
 	return target.Height(), err
@@ -73,7 +75,7 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatch
 // Nothing else tells such a copy from the whole archive of a younger ledger.
 const unfinishedFile = "UNFINISHED"
 
-// ErrUnfinished is what an audit says of such a copy.
+// ErrUnfinished is the error of auditing such a copy, or of copying it again.
 var ErrUnfinished = errors.New("the backup or restore that made this copy never finished, so it may lack blocks")
 
 func checkFinished(fsys disk.FS, folder string) error {
@@ -81,11 +83,11 @@ func checkFinished(fsys disk.FS, folder string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return cmp.Or(err, ErrUnfinished)
+	return cmp.Or(err, fmt.Errorf("%s: %w", folder, ErrUnfinished))
 }
 
 func markFinished(fsys disk.FS, folder string) error {
-	if err := checkFinished(fsys, folder); err != ErrUnfinished {
+	if err := checkFinished(fsys, folder); !errors.Is(err, ErrUnfinished) {
 		return err
 	}
 	return errors.Join(fsys.Remove(fsys.PathJoin(folder, unfinishedFile)), disk.SyncFolder(fsys, folder))
