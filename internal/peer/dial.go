@@ -35,9 +35,9 @@ func (m *Mesh) dialSocket(ctx context.Context, address string) (net.Conn, error)
 		giveUp = time.After(usualDial)
 	}
 	dialling, cancel := context.WithTimeout(m.ctx, MaxTrip)
+	began := time.Now()
 	go func() {
 		defer cancel()
-		began := time.Now()
 		conn, err := m.config.Network.Dial(dialling, address)
 		if err == nil {
 			m.paths.Store(address, time.Since(began))
@@ -58,7 +58,9 @@ func (m *Mesh) dialSocket(ctx context.Context, address string) (net.Conn, error)
 	case <-giveUp:
 		return nil, os.ErrDeadlineExceeded
 	case <-ctx.Done():
-		cancel()
+		if time.Since(began) <= usualDial/2 { // Or else it goes on, so that the next caller knows to wait.
+			cancel()
+		}
 		return nil, ctx.Err()
 	}
 }

@@ -139,6 +139,18 @@ func TestADialWaitsLongerOnlyWhileItsAddressIsKnownToBeSlow(t *testing.T) {
 	})
 }
 
+func TestASlowAddressIsMeasuredThoughItsCallerGivesUpFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b, _ := overALongCable(t, 8*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), usualDial-time.Second)
+		defer cancel()
+		_, err := a.dialSocket(ctx, b.Address())
+		require.Error(t, err)
+		time.Sleep(time.Minute)
+		require.Equal(t, 16*time.Second, a.TripTo(b.Address()))
+	})
+}
+
 func TestAPacedReplyKeepsItsPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b, _ := overALongCable(t, 10*time.Millisecond)

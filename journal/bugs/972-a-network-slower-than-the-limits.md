@@ -48,6 +48,6 @@ That was not kept, since it lengthens every wait below, and the fault tests have
 A node that lacks a decided bundle asks for reports every 2 s, so it can have about 75 calls open to a silent liar, where it had 22.
 A liar that a change needs, as a change of rules needs every node, can put its refusal off for about three minutes.
 
-**Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay`, `TestADialWaitsLongerOnlyWhileItsAddressIsKnownToBeSlow`, `TestAStartingNodeGetsAReportOverASlowPath`, `TestAStartingNodeAsksAgainWhileItsFirstCallStillWaits`, `TestPeersThatAreEightSecondsAwayAreHeardAboutADamagedBlock`,
+**Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay`, `TestADialWaitsLongerOnlyWhileItsAddressIsKnownToBeSlow`, `TestASlowAddressIsMeasuredThoughItsCallerGivesUpFirst`, `TestAStartingNodeGetsAReportOverASlowPath`, `TestAStartingNodeAsksAgainWhileItsFirstCallStillWaits`, `TestPeersThatAreEightSecondsAwayAreHeardAboutADamagedBlock`,
 `TestANewNodeThatAloneIsFarAwayIsCleared`, `TestANewNodeThatAloneIsEightSecondsAwayIsClearedAtTheSecondTry` and `TestLong_ABareQuorumConfirmsThoughEveryMessageTakesEightSeconds`.
 `TestALinkOpensOverAPathOfElevenSecondsEachWay` is expected to fail.

@@ -19,8 +19,17 @@ import (
 
 // A farChange replaces node 6 of seven with a newcomer, which is node 7. The links are real, and nodes 4 and 5 take calls but never answer.
 type farChange struct {
-	present, next *protocol.Committee
-	probers       []*Prober
+	present *protocol.Committee
+	next    atomic.Pointer[protocol.Committee]
+	probers []*Prober
+}
+
+// mistype replaces the change by one with a wrong address. The first is left as it is, since a node may still be probing it.
+func (c *farChange) mistype() {
+	next := *c.next.Load()
+	next.Nodes = slices.Clone(next.Nodes)
+	next.Nodes[6].Peer = "mistyped"
+	c.next.Store(&next)
 }
 
 // newFarChange links the nodes over quick paths, which then take as long as oneWay says.
@@ -38,7 +47,8 @@ func newFarChange(t *testing.T, oneWay func(from, to int) time.Duration) *farCha
 		}
 		return time.Millisecond
 	}}
-	c := &farChange{present: &protocol.Committee{Nodes: nodes[:7]}, next: &protocol.Committee{Epoch: 1, Nodes: slices.Concat(nodes[:6], nodes[7:])}}
+	c := &farChange{present: &protocol.Committee{Nodes: nodes[:7]}}
+	c.next.Store(&protocol.Committee{Epoch: 1, Nodes: slices.Concat(nodes[:6], nodes[7:])})
 	for i, node := range nodes {
 		mesh := fixture.Must(peer.Listen(peer.Config{Key: fixture.NodeKey(0, i), Network: network.Host(node.Peer)}))
 		t.Cleanup(mesh.Close)
@@ -68,8 +78,8 @@ func newFarChange(t *testing.T, oneWay func(from, to int) time.Duration) *farCha
 
 // probe has one node probe the next committee.
 func (c *farChange) probe(ctx context.Context, from int) error {
-	p := c.probers[from]
-	return probeEach(ctx, c.present, c.next, make([]fitness, 7), p.tripFor(c.present, c.next), func(ctx context.Context, node protocol.Node) fitness {
+	p, next := c.probers[from], c.next.Load()
+	return probeEach(ctx, c.present, next, make([]fitness, 7), p.tripFor(c.present, next), func(ctx context.Context, node protocol.Node) fitness {
 		if peer.ID(node.Key) == p.mesh.Self() {
 			return fit
 		}
@@ -80,7 +90,7 @@ func (c *farChange) probe(ctx context.Context, from int) error {
 // gather has node 0 gather clearances, each over a new link.
 func (c *farChange) gather(ctx context.Context) error {
 	p, self := c.probers[0], c.present.Nodes[0].Key
-	_, err := gatherClearances(ctx, c.present, self, p.tripFor(c.present, c.next), func(ctx context.Context, node protocol.Node) (v verdict, reached bool) {
+	_, err := gatherClearances(ctx, c.present, self, p.tripFor(c.present, c.next.Load()), func(ctx context.Context, node protocol.Node) (v verdict, reached bool) {
 		if v.from = node; node.Key == self {
 			v.refusal = c.probe(ctx, 0)
 		} else if reply, err := p.mesh.CallAt(ctx, peer.ID(node.Key), node.Peer, TopicClearance, []byte{0}); len(reply) == 0 {
@@ -109,7 +119,7 @@ func TestAChangeOfCommitteeIsClearedOnASlowNetwork(t *testing.T) {
 				}
 				require.NoError(t, c.gather(t.Context()))
 
-				c.next.Nodes[6].Peer = "mistyped"
+				c.mistype()
 				require.ErrorContains(t, c.gather(t.Context()), "does not answer at mistyped")
 			})
 		})
@@ -124,7 +134,7 @@ func TestLiarsWhoShakeHandsSlowlyDoNotPutOffTheRefusalOfAChange(t *testing.T) {
 			}
 			return 100 * time.Millisecond
 		})
-		c.next.Nodes[6].Peer = "mistyped"
+		c.mistype()
 		began := time.Now()
 		require.ErrorContains(t, c.gather(t.Context()), "does not answer at mistyped")
 		require.Equal(t, clearanceTimeout, time.Since(began))
