@@ -164,3 +164,17 @@ func TestAFetchCutsAGrantOnlyToItsCap(t *testing.T) {
 		shop.expectBalance(150)
 	})
 }
+
+func TestADeviceThatOnlyReadsOfANewCapCutsItsGrant(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.openCounters(1000, 1)[0]
+	for _, limit := range []protocol.Amount{3, 0} {
+		n.Order(protocol.Action{Kind: protocol.CapDevice, Account: shop.account(), Device: shop.Identity().Device, Amount: limit})
+		read := func() { fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{ReceiptsOnly: true, Lines: 10})) }
+		read()
+		require.Equal(t, limit, fixture.Must(shop.Status()).Remaining)
+		height := n.Height()
+		read()
+		require.Equal(t, height, n.Height(), "it syncs only once")
+	}
+}

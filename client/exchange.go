@@ -144,7 +144,10 @@ type exchange struct {
 
 func (x *exchange) run(p Plan) (err error) {
 	if x.plan = p; p.ReceiptsOnly {
-		return x.withCard(x.settleAlone())
+		if err = x.settleAlone(); err == nil {
+			x.heedCap()
+		}
+		return x.withCard(err)
 	}
 	done := false
 	if p.Keeps != nil {
@@ -164,6 +167,18 @@ func (x *exchange) run(p Plan) (err error) {
 	x.Crowded = x.last.Crowded
 	x.Quiet = err == nil && x.Waiting == 0 && !x.rush && (p.Keeps == nil || !p.Keeps.rush)
 	return x.withCard(err)
+}
+
+// heedCap syncs after all if a read has shown that the device carries more than its cap, since only a sync cuts its grant.
+// No sync does while refills are stopped. If this one fails, the next read tries again.
+func (x *exchange) heedCap() {
+	self, found := DeviceIn(x.Account, x.device.Identity().Device)
+	if !found || !self.CapPending() || self.Barred != protocol.OK || x.Account.Paused || x.Account.Suspended {
+		return
+	}
+	if status, err := x.device.Status(); err == nil && status.Remaining > self.Cap {
+		_, _ = x.sync(0, nil)
+	}
 }
 
 // withCard ends any exchange that may have read the account, since a new name voids the device's card.

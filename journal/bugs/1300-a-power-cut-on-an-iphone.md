@@ -29,6 +29,16 @@ A device that forgot a payment looks just like a cheat who put back a copy, so t
 
 An honest member who spends the forgotten amount again, and has no other credit, would still be barred. The rival could instead wait as a debt that stops refills.
 
+**What was tried.** A trial had the ledger pay a rival's hand-in from the account's free credit, with no bar. It was run against the in-process committee in three orders, and taken out.
+
+| Order | What happened |
+|---|---|
+| The device syncs one later payment, and then the till hands in the forgotten one | Both payees were paid, and the device went on. |
+| The device syncs two or more | The till was not paid. Such a rival comes as an accusation, and the ledger, which keeps only the newest head, cannot tell which of its two sides was confirmed. Paying on a node's word would let a liar have the confirmed side paid twice. So step 2 needs a new kind of proof, which reaches the tip. |
+| The till is first | The device stopped as a copy, and said that its later payment was not paid. The member paid it again, and the ledger then paid the rival too, so **the payee was paid twice**. Devices of both releases give that advice, so the ledger may pay only a rival whose device knows the new rule. |
+
+Any such rule also takes back the promise that a fork gets its device barred, since a cheat with credit would go free too.
+
 | On the device alone | Why not |
 |---|---|
 | Skip a number after an unclean stop | Each entry is chained to the hash of the forgotten one. |

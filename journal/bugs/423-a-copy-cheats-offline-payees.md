@@ -18,3 +18,5 @@ A deposit cannot cover a loss that grows with the number of tills.
 **Test.** `TestACopyCannotCheatASecondPayeeWhoHasNoSignal`, which is expected to fail.
 
 **Second reader.** The argument holds, even for a till that sets a fresh challenge, since a copy answers it as its original would.
+
+**Paying the second till** from the cheat's account, with no order, is outside that argument. It [was tried](1300-a-power-cut-on-an-iphone.md), and had the member of a restored backup pay twice. The stewards can do it with `cooperative make-good --from`, and the till then counts the sale as paid.
