@@ -50,8 +50,8 @@ func (t *Table) standsIn(line *Sale) bool {
 // forItsBill returns a sale as its bill counts it: confirmed, for as much as was made good. A receipt that may be
 // forged could have the number of another sale, so it is left as it is.
 func (t *Table) forItsBill(s *Sale) *Sale {
-	line, v := t.standIn(s), t.judge(s)
-	if line == nil || v.Unproven || v.Receipt.Why == Forged || v.Receipt.Why == protocol.UnknownDevice {
+	line := t.standIn(s)
+	if line == nil || s.mayBeForged() {
 		return s
 	}
 	paid := *s
@@ -67,10 +67,15 @@ func (t *Table) settleMadeGood(s *Sale) bool {
 		return false
 	}
 	t.change(s, func() {
-		if v := t.judge(s); v.Open && !v.Unproven && line.From != protocol.Reserve {
+		if t.judge(s).Open && !s.mayBeForged() && line.From != protocol.Reserve {
 			s.Answer = Answer{Fate: wasMadeGood, Stamp: line.Line.Stamp, At: line.Line.At}
 		}
 		s.Answer.Waits, s.Marks = protocol.OK, s.Marks|Noticed
 	})
 	return true
+}
+
+// mayBeForged reports whether neither the till nor the ledger has found the receipt to be its device's own.
+func (s *Sale) mayBeForged() bool {
+	return s.Receipt.Found&unproven != 0 && s.Answer.Fate != Paid || s.Answer.Fate == Forged || s.Answer.Fate == protocol.UnknownDevice
 }
