@@ -75,6 +75,9 @@ func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line
 		if err == nil {
 			err = start.check(x.Account, roster)
 		}
+		if err == nil {
+			err = r.checkCount(ctx, start)
+		}
 		if err != nil {
 			yield(protocol.Line{}, err)
 			return
@@ -110,7 +113,7 @@ func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line
 			}
 		}
 		if !found && max(height, at.height) >= start.height { // Nodes that are behind the bookmark have nothing new yet.
-			yield(protocol.Line{}, protocol.Errorf(BadCursor, "that cursor was given to a key that is shown other lines, as a till for staff is; go on with that key, or read the statement again without it"))
+			yield(protocol.Line{}, protocol.Errorf(BadCursor, "that cursor was given to a key that is shown other lines, as a till for staff is, or to such a till under earlier rules; go on with that key, or read the statement again without it"))
 		}
 	}
 }
@@ -132,6 +135,19 @@ func (r Reader) CapLeft(ctx context.Context, account *protocol.AccountView, devi
 		}
 	}
 	return left, nil
+}
+
+// checkCount refuses a bookmark that only counts lines, if it is from before version 3 of the rules showed a till for staff fewer.
+func (r Reader) checkCount(ctx context.Context, b Bookmark) error {
+	roster := r.client.Roster()
+	if b.lines == 0 || b.mark != 0 || b.epoch > roster.Epoch() || roster.CommitteeOf(b.epoch).Rules >= 3 || roster.Committee().Rules < 3 {
+		return nil
+	}
+	view, err := r.Account(ctx, b.account)
+	if err == nil && view.SalesOnly {
+		return protocol.Errorf(BadCursor, "a till for staff is shown fewer lines since version 3 of the rules; read the statement again without that cursor")
+	}
+	return err
 }
 
 func (x *Extract) cursor() []byte {

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -112,4 +114,22 @@ func TestABookmarkGivesEachLineOnceOrIsRefusedWhoeverReadsOn(t *testing.T) {
 	rest, _, err := read(office, fmt.Sprintf("%s-%.4s", released, protocol.HashOf([]byte(released))), 0)
 	require.NoError(t, err)
 	require.Equal(t, []protocol.Amount{1}, rest, "after a cursor as version 2 gave it")
+}
+
+func TestAStaffTillsBookmarkFromVersion2SkipsNoSaleUnderVersion3(t *testing.T) {
+	c, owner, till := ledgertest.Found(ledgertest.Options{Rules: 2}), fixture.Key("owner"), fixture.Key("till")
+	shop, _ := c.Open(0, owner)
+	c.Order(protocol.Action{Kind: protocol.AddDevice, Account: shop, Key: protocol.PublicKeyOf(till), ReceiveOnly: true})
+	released := fmt.Sprintf("%d-0-%d-2", uint32(shop), c.Height())
+	read := func(key []byte) (last error) {
+		x := Extract{Account: shop, After: fixture.Must(ParseBookmark(fmt.Sprintf("%s-%.4s", released, protocol.HashOf([]byte(released)))))}
+		for _, last = range New(c.Roster(), clienttest.Nodes{Committee: c}, Options{Patience: time.Hour}).Reader(key).Extract(t.Context(), &x) {
+		}
+		return last
+	}
+	require.NoError(t, read(till))
+	c.Amend(func(b *protocol.Bylaws) { b.Rules = 3 })
+	c.Heartbeat()
+	require.NoError(t, read(owner))
+	fixture.WantCode(t, read(till), BadCursor)
 }

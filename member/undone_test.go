@@ -58,7 +58,6 @@ func TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn(t *testing.T) {
 		ana, stolen, sheet := w.accounts["ana"], w.phones["stolen"].Device.Identity().Device, fixture.Public("new sheet")
 		w.order(protocol.Action{Kind: protocol.ReplaceRecovery, Account: ana, Key: sheet})
 		w.order(protocol.Action{Kind: protocol.Pause, Account: ana})
-		w.order(protocol.Action{Kind: protocol.CapDevice, Account: ana, Device: w.phones["tablet"].Device.Identity().Device, Amount: 5_00})
 		added := w.order(protocol.Action{Kind: protocol.AddDevice, Account: ana, Key: fixture.Public("successor"), Replaces: []protocol.DeviceID{stolen}})
 		d := w.phones["tablet"].Device
 		if witness == "successor" {
@@ -74,7 +73,6 @@ func TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn(t *testing.T) {
 		require.Equal(t, map[string]error{"successor": device.ErrDropped}[witness], err)
 		now := w.live.Account(ana)
 		require.Equal(t, []any{true, false, true, sheet}, []any{now.Devices[0].Lost, now.Devices[1].Lost, now.Paused, now.Recovery}, witness)
-		require.Equal(t, protocol.Amount(5_00), now.Devices[1].Cap)
 		w.play(step{"stolen", "syncs"})
 		require.Equal(t, protocol.Lost, fixture.Must(w.phones["stolen"].Device.Status()).Stopped)
 		require.False(t, slices.ContainsFunc(fixture.Must(d.Notices()), func(n device.Notice) bool { return n.Kind == device.OrderUndone }))

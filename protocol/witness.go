@@ -99,5 +99,5 @@ func (v *AccountView) SafeguardsLacking(other *AccountView) (kinds []ActionKind)
 func witnessField(a *Action, c *codec.Codec) { c.Bytes((*[]byte)(&a.Witness), MaxWitnessBytes) }
 
 func sayRestoring(a *Action) Sentence {
-	return Sentence{"give ", a.Account, " back the recovery key, the pause, the caps and the reports of lost devices that an accepted loss has undone, on the proof whose bytes hash to ", digest(a.Witness)}
+	return Sentence{"give ", a.Account, " back the recovery key, the pause and the reports of lost devices that an accepted loss has undone, on the proof whose bytes hash to ", digest(a.Witness)}
 }

@@ -188,7 +188,9 @@ func (t *Table) UnpaidBills(after []byte, limit int) (list []*Issued, next []byt
 		}
 		_, ref := firstNumber(key)
 		if b := t.lastSaid(string(ref)); b != nil {
-			list = append(list, t.reckon(*b))
+			if b = t.reckon(*b); b.State.Unpaid() { // The second release filed one that was made good as unpaid.
+				list = append(list, b)
+			}
 		}
 	}
 	return list, nil

@@ -24,6 +24,7 @@ type Question struct {
 
 	key       Key
 	completed int
+	madeGood  bool
 	unchecked []byte
 }
 
@@ -47,7 +48,7 @@ func (t *Table) Questions() []Question {
 	s := new(Sale) // a till may have a hundred thousand, so one row's memory does for all
 	for _, key := range keys {
 		mustAgree(t.load(s, key))
-		q := Question{Received: t.received(s), key: key, completed: s.Receipt.Completed}
+		q := Question{Received: t.received(s), key: key, completed: s.Receipt.Completed, madeGood: s.Has(MadeGood)}
 		if s.Receipt.Found&(LaterCommittee|LaterVersion) != 0 {
 			q.unchecked = t.handIn(key).unchecked
 		}
@@ -167,7 +168,7 @@ func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 	for i, q := range a.Questions {
 		fate := q.Fate(t.Roster)
 		if fate == protocol.OK {
-			if open = append(open, q); q.Due() || q.waits() == q.Waits {
+			if open = append(open, q); q.Due() || q.waits() == q.Waits && !q.madeGood { // The second release did not settle those.
 				continue
 			}
 			q.Waits = q.waits()

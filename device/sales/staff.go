@@ -3,6 +3,7 @@ package sales
 import (
 	"slices"
 
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -34,12 +35,31 @@ func (t *Table) dropUnasked() {
 		}
 		t.remove(s)
 	}
+	t.dropUnaskedEvents()
 	t.store.Put(done, []byte{1})
+}
+
+// dropUnaskedEvents leaves those of the rows that were kept, and the outbox, which goes to the shop's own server.
+func (t *Table) dropUnaskedEvents() {
+	dropped := map[string]bool{}
+	for key, value := range t.store.Ascend(ordered.Prefix([]byte{theEvents})) {
+		var e Event
+		if decode(value, e.walk); e.Payment == nil || e.Payment.Kind != protocol.MovedBySpend {
+			continue
+		}
+		p := e.Payment
+		id, _ := protocol.ParseSpend(withoutAlias(p.ID))
+		unasked := p.To == t.Account && p.RefundOf == "" && protocol.AskedBy(p.Ref) == 0
+		if dropped[p.RefundOf] || unasked && len(slices.Collect(t.under(spendKey(byNumber, id)...))) == 0 {
+			dropped[spendName(id)] = true
+			t.store.Delete(key)
+		}
+	}
 }
 
 // mayBeOldAndHidden reports whether a receipt is such that a whole statement could have shown it to be no new payment.
 func (t *Table) mayBeOldAndHidden(s *Sale) bool {
-	if age := protocol.Period(t.Now) - protocol.Period(s.Time*1000); max(age, -age) <= ShowWithin || !t.isUnasked(s) {
+	if !t.isUnasked(s) {
 		return false
 	}
 	h := t.LastHeard()

@@ -25,8 +25,6 @@ func (t *Table) KeepWitness(view *protocol.AccountView, w protocol.Witness) {
 	for _, d := range view.Devices {
 		if d.Lost {
 			shown = append(shown, d.Key[:]...)
-		} else if d.Cap < protocol.MaxAmount {
-			shown = binary.BigEndian.AppendUint64(append(shown, d.Key[:]...), uint64(d.Cap))
 		}
 	}
 	digest := protocol.HashOf(shown)

@@ -13,7 +13,6 @@ import (
 type safeguards struct {
 	view     *protocol.AccountView
 	lost     []protocol.DeviceID
-	capped   []protocol.DeviceView
 	recovery bool
 	firstKey bool // the present recovery key is the one that the loss revived
 	pause    bool
@@ -26,21 +25,19 @@ func (l *Ledger) lostSafeguards(a *protocol.Action) (s safeguards, found bool) {
 		return s, false
 	}
 	// Whatever has been decided since the loss stands.
-	isLastWord := func(of setting, device protocol.DeviceID) bool {
-		decided := l.markOf(of.of(uint32(a.Account), uint32(device))).at
+	isLastWord := func(of setting) bool {
+		decided := l.markOf(of.of(uint32(a.Account))).at
 		return decided.Epoch < l.markOf(lossSetting.of()).at.Epoch && decided.Time < view.Time
 	}
 	now := l.accounts.at(a.Account)
-	s = safeguards{view: view, firstKey: isLastWord(recoverySetting, 0), pause: view.Paused && !now.paused && isLastWord(pauseSetting, 0)}
+	s = safeguards{view: view, firstKey: isLastWord(recoverySetting), pause: view.Paused && !now.paused && isLastWord(pauseSetting)}
 	s.recovery = view.Recovery != now.recovery && (s.firstKey || l.outranks(view))
 	for _, d := range view.Devices {
 		if _, id := l.keyOf(a.Account, d.Key); d.Lost && id == d.Device {
 			s.lost = append(s.lost, id)
-		} else if id == d.Device && d.Cap < l.devices.at(id).cap && isLastWord(capSetting, id) {
-			s.capped = append(s.capped, d)
 		}
 	}
-	return s, s.recovery || s.pause || len(s.lost)+len(s.capped) > 0
+	return s, s.recovery || s.pause || len(s.lost) > 0
 }
 
 // outranks reports whether a view is from later lost blocks than the witness that has restored the recovery key. That key
@@ -80,9 +77,6 @@ func (l *Ledger) restoreSafeguards(a allowedAction) protocol.Result {
 	for _, id := range s.lost {
 		l.reportLost(id)
 		l.mark(honourSetting.of(uint32(a.Account), uint32(id)))
-	}
-	for _, d := range s.capped {
-		l.editDevice(d.Device).cap = d.Cap // With no mark, so that a thief's older witness cannot keep out a lower one.
 	}
 	if s.recovery {
 		if s.firstKey {

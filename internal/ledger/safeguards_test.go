@@ -40,7 +40,6 @@ func TestAWitnessRestoresOnlyWhatALossHasUndone(t *testing.T) {
 	early := give(lost, p.Action{Kind: p.ReplaceRecovery, Key: fixture.Public("stolen too")})
 	give(lost, p.Action{Kind: p.Pause})
 	give(lost, p.Action{Kind: p.ReportLost, Device: thief.Device})
-	give(lost, p.Action{Kind: p.CapDevice, Device: tablet.Device, Amount: 5})
 	seen := give(lost, p.Action{Kind: p.ReplaceRecovery, Key: fixture.Public("new")})
 	invited := give(lost, p.Action{Kind: p.Invite, Key: fixture.Public("letter")})
 	equal(t, w.order(lossOf(nextCommittee())).Code, p.OK)
@@ -65,9 +64,7 @@ func TestAWitnessRestoresOnlyWhatALossHasUndone(t *testing.T) {
 		equal(t, stands(), fmt.Sprint(true, false, fixture.Public("new")))
 	}, func() {
 		give(w, p.Action{Kind: p.ReplaceRecovery, Key: fixture.Public("newer")})
-		give(w, p.Action{Kind: p.CapDevice, Device: tablet.Device, Amount: 9})
 		equal(t, w.witness(seen, tablet.Key), p.OK)
-		equal(t, w.view(ana.id).Devices[1].Cap, 9)
 		equal(t, stands(), fmt.Sprint(true, true, fixture.Public("newer")))
 	}, func() { // The latest witness wins, whatever the key of an earlier one has done meanwhile.
 		equal(t, w.witness(early, thief.Key), p.OK)

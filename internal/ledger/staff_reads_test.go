@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -166,4 +167,16 @@ func TestAStaffTillHearsOfAPaymentThatNobodyAskedForOnlyByItsReceipt(t *testing.
 	require.Less(t, slices.Max(told(nil)), p.Amount(100))
 	require.Contains(t, told(s.hashes), p.Amount(888))
 	require.NotContains(t, told(s.hashes), p.Amount(111))
+}
+
+// A till of an earlier release has no other way to doubt the receipt.
+func TestAStaffTillThatTakesTypedPaymentsIsToldOfTheirRefunds(t *testing.T) {
+	if knownbug.Shown(t, 2453, "is not told of the refund") {
+		return
+	}
+	s := newStaffedShop(t, 3)
+	s.Order(p.Action{Kind: p.ReportLost, Account: s.id, Device: 1})
+	if !slices.Contains(amountsOf(s.read(s.till, p.Query{Kind: p.QueryStatement}).Statement.Entries), 111) {
+		t.Error("the oldest device in use is not told of the refund of a typed payment")
+	}
 }

@@ -21,6 +21,6 @@ At first the first witness decided the key. A model that tested the fix showed t
 
 **Cost.** A device keeps up to 32 KiB more, and usually about 1 KiB.
 
-A witness also restores a cap. The time before any witness comes is [bug 2451](2451-a-thief-is-back-until-a-witness-syncs.md).
+The time before any witness comes is [bug 2451](2451-a-thief-is-back-until-a-witness-syncs.md).
 
 **Test.** `TestLong_AThiefIsShutOutAgainOnceTheNewPhoneHasSyncedAfterALoss`, `TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn`, `TestAWitnessRestoresOnlyWhatALossHasUndone` and `TestAWitnessCountsOnlyAfterALossAndWhileEnoughOfItsSignersServe`.
