@@ -21,3 +21,5 @@ The simulated stewards still cut their submission off, so that the nodes must fi
 
 **Tests.** `TestLong_AHandoverThatALiarShowsOnlyToTheStewardReachesTheOtherNodes` in `internal/node`. `TestLong_AHandoverThatOnlyALiarHoldsIsNeverRivalled` has the second order.
 With both changes put on ed8c73ae, the seed reaches the same state, and then passes. With either alone, it still halts.
+
+**New seeds.** All 2,000 from 7100000 then passed: the first 900 at 7e5ecd2b, and the other 1,100 at 4081c359. A seed took about 6.4 s of processor time.
