@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -131,7 +132,12 @@ func TestLong_AStaleOrderToRecoverLetsNoEmptyNodeVoteAfterAChange(t *testing.T) 
 	}
 	c.Nodes[0].Stop()
 	c.awaitEpoch(0, 1, 2, 3)
-	fixture.WantCode(t, c.give(1, stale), protocol.NotAllowed) // Nor can it be put through consensus.
+	var answer error
+	c.await("node 1 to have a quorum in reach", func() bool {
+		answer = c.give(1, stale)
+		return !strings.Contains(fmt.Sprint(answer), "in reach of each other")
+	})
+	fixture.WantCode(t, answer, protocol.NotAllowed) // Nor can it be put through consensus.
 	fixture.Must(c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward))
 	require.NoError(t, m.sync(c.ctx))
 	c.Stop()
