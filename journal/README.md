@@ -154,6 +154,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The review of the sync](review-of-the-sync.md) | What a second reader found in the long rests and the marks for liars, and what held. |
 | [The checks, commit by commit](checks-by-commit.md) | What ran on each commit before the first release, and what it found. |
 | [Mending release 2.0.0](mending-version-2.md) | What testers found after that release and in its fixes, the leads that are left, and every failed run. |
+| [Mending, from b16f41dc on](mending-again.md) | The same for the next fixes. |
+| [The main job under faults](the-main-job-under-faults.md) | The whole burst and three tenths of the federation, with one node dead and one lying. |
 | [Weakened promises](weakened-promises.md) | Where the documents of release 2.0.0 had a caveat in place of a fix. |
 | [The limits, read again](limits-read-again.md) | What each argument that no fix is possible proves, and what it leaves out. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |

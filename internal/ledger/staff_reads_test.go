@@ -180,3 +180,20 @@ func TestAStaffTillThatTakesTypedPaymentsIsToldOfTheirRefunds(t *testing.T) {
 		t.Error("the oldest device in use is not told of the refund of a typed payment")
 	}
 }
+
+func TestAStaffTillDoesNotReadTheRefundOfWagesThatAreUnconfirmed(t *testing.T) {
+	if knownbug.Shown(t, 2547, "the till reads") {
+		return
+	}
+	c, phone := ledgertest.New(t), fixture.Key("ada")
+	ada, device := c.Open(1000_00, phone)
+	employer, office := c.Open(1000_00, fixture.Key("employer"))
+	c.Order(p.Action{Kind: p.AddDevice, Account: ada, Key: fixture.Public("stall"), ReceiveOnly: true})
+	log := &fixture.Log{Coop: fixture.New("Test", 7), Device: device, Key: phone}
+	c.Confirm(log.Sync(1, 0, p.Request{Number: 1, Demand: p.Demand{Want: 500_00}}))
+	log.Add(p.Entry{To: employer, Amount: 412_50, Refund: p.SpendID{Device: office, Seq: 1}})
+	equal(t, c.Confirm(log.Sync(1, 1, p.Request{})).Result.Code, p.OK)
+	if lines := fixture.Must(c.View(&p.Query{Kind: p.QueryStatement, Account: ada, Key: fixture.Public("stall"), Height: c.Height()})).Statement.Entries; len(lines) > 0 {
+		t.Errorf("the till reads that wages of %s were paid back", lines[0].Amount)
+	}
+}
