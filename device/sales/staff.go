@@ -63,5 +63,9 @@ func (t *Table) mayBeOldAndHidden(s *Sale) bool {
 		return false
 	}
 	h := t.LastHeard()
-	return t.hidesUnasked(h) && s.GrantedAt <= h.Account.Time
+	if !t.hidesUnasked(h) || s.GrantedAt > h.Account.Time {
+		return false
+	}
+	age, canRefund := protocol.Period(t.Now)-protocol.Period(s.Time*1000), func(d protocol.DeviceView) bool { return !d.ReceiveOnly }
+	return max(age, -age) > ShowWithin || slices.ContainsFunc(h.Account.Devices, canRefund)
 }
