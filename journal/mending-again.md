@@ -46,7 +46,7 @@ We chose to keep an account's only device off the network when it pays a request
 | The conditions that moved to `books.py`; the examples of 2269 and 2270; the cap of twelve committees; the tests of bills, nodes and rules | As strict |
 | `web/frozen_test.go` kills four wallets once each, where it killed one four times | Weaker, and still so |
 | `web/business_test.go` checks its offline screen in one language | Weaker, and still so |
-| 2546 and 2548 | None |
+| 2546, 2548 and 2549 | None |
 
 The browsers' contract for rows has its one limit again. Four starved copies of the two tests of paying in a browser still fail at the first load, with 56 nodes and 8 browsers on two cores. The changed browser test of standing orders missed its starved copies.
 
@@ -59,5 +59,6 @@ The browsers' contract for rows has its one limit again. Four starved copies of 
 | `upgrade.py` at b16f41dc | From 1.0.0 it held. From 2.0.0 it first hung by the check's own mistake, and then found 2432. |
 | `.ci/run` at 7b295068 | A test of `membership` had a data race. Repeating it also showed a real tie between two timeouts in dialling. Both are mended. |
 | The long tests at 7b295068, with the race detector | One failed: 2548. |
+| `.ci/run` on the last fixes | One long test failed: 2549. |
 | `TestLong_TwoLiarsCannotUseUpThinLinks`, three copies on one core | 7 of 12 cases failed. The four logs that were read showed slowness, and no halt. |
 | Single tests during the work | The wallet's first load passed 2.5 MB; a first fix of 2420 failed a test of silent nodes 128 times in 200; a first fix of 2480 failed the mirror's test; the browser test of standing orders failed once in Spanish. |

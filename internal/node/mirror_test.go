@@ -202,6 +202,9 @@ func TestLong_TheLedgerComesBackFromOneMirrorAfterAllSevenDisksAreLostUnderLoad(
 				require.NoError(t, payer.sync(c.ctx))
 			}
 			c.await("every spend", func() bool { return c.health(0).Spends >= uint64(saved.Load()) })
+			for _, payer := range payers { // Node 0 counts a block's spends before it has that block's certificate.
+				c.await("the mirror to have a payer's last block", func() bool { return m.certified() >= payer.client.Newest().Height })
+			}
 			m.awaitLevel(0)
 			require.EqualValues(t, saved.Load(), fixture.Must(c.fresh().Reader(c.Steward).Account(c.ctx, shop.Account)).Balance)
 			require.EqualValues(t, saved.Load(), m.audit().Spends)
