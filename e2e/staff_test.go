@@ -31,3 +31,29 @@ func TestATillForStaffSeesSalesAndRefundsButNoWages(t *testing.T) {
 	w.refused("not_allowed", "balance --device till")
 	w.says(w.text("statement --device office"), "wages")
 }
+
+func TestLong_AReleasedTillForStaffDoubtsATypedReceiptThatWasRefunded(t *testing.T) {
+	for _, release := range []string{firstRelease, secondRelease} {
+		t.Run(release[:8], func(t *testing.T) {
+			w := sharedWorld(t)
+			old := w.withRelease(release)
+			shop := w.member("shop", "100.00")
+			old.do("device add CHARTER --recovery shop.key --device till --receive-only")
+			w.do("device add CHARTER --recovery shop.key --device office")
+			w.member("ada", "100.00", "phone")
+			typed := w.do("pay --device phone %s 5.00", shop)
+			w.do("sync --device phone")
+			w.eventually("the office to hear of the payment", func() bool {
+				w.do("sync --device office --want 20.00")
+				return strings.Contains(w.text("payments --device office"), "5.00")
+			})
+			w.do("refund --device office %d:%d", w.do("status --device phone").Device, typed.Seq)
+			w.do("sync --device office")
+			old.do("sync --device till")
+
+			w.says(old.text("receive --device till %s", typed.Receipt), "Pending", "has been refunded")
+			sale := w.do("pay --device phone %s", old.do("request --device till 3.00").Request)
+			w.says(old.text("receive --device till %s", sale.Receipt), "Good receipt")
+		})
+	}
+}

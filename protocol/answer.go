@@ -47,11 +47,18 @@ func (a *Answer) View() (*View, error) {
 	if err := json.Unmarshal(a.Body, v); err != nil {
 		return nil, Errorf(Malformed, "cannot read the answer: %v", err)
 	}
+	v.Account.dropPlaceholder()
 	return v, nil
 }
 
 // Update decodes the answer to a QueryUpdate.
-func (a *Answer) Update() (*Update, error) { return decodeAs(a.Body, (*Update).walk) }
+func (a *Answer) Update() (*Update, error) {
+	u, err := decodeAs(a.Body, (*Update).walk)
+	if err == nil {
+		u.Account.dropPlaceholder()
+	}
+	return u, err
+}
 
 // An AnswerMessage is what nodes sign for an answer.
 type AnswerMessage []byte

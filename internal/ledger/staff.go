@@ -113,7 +113,9 @@ func (s Screen) Statement(q *protocol.Query, h History) (*protocol.Statement, er
 // keepToSales screens the account and the spends of a view. Its statement must come from Statement.
 func (s Screen) keepToSales(q *protocol.Query, view *protocol.View) {
 	if view.Account != nil {
-		view.Account = withoutAmounts(view.Account)
+		if view.Account = withoutAmounts(view.Account); s.askedOnly && isOldestInUse(view.Account, q.Key) {
+			view.Account.Devices = slices.Insert(view.Account.Devices, 0, protocol.Placeholder)
+		}
 	}
 	// A till may hold the receipt of any payment to its account. These queries tell it no more than whether that is paid.
 	holdsReceipts := q.Kind == protocol.QueryUpdate || len(q.ShortHashes) > 0
@@ -126,6 +128,11 @@ func (s Screen) keepToSales(q *protocol.Query, view *protocol.View) {
 		}
 		v.Bounced = v.Bounced && !slices.Contains(s.siblings, v.Device)
 	}
+}
+
+func isOldestInUse(v *protocol.AccountView, key protocol.PublicKey) bool {
+	i := slices.IndexFunc(v.Devices, func(d protocol.DeviceView) bool { return !d.Lost })
+	return i >= 0 && v.Devices[i].Key == key
 }
 
 // withoutAmounts lists what a till needs, so that a field which is added later is withheld until it is listed here.

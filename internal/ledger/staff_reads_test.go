@@ -169,15 +169,25 @@ func TestAStaffTillHearsOfAPaymentThatNobodyAskedForOnlyByItsReceipt(t *testing.
 	require.NotContains(t, told(s.hashes), p.Amount(111))
 }
 
-// A till of an earlier release has no other way to doubt the receipt.
-func TestAStaffTillThatTakesTypedPaymentsIsToldOfTheirRefunds(t *testing.T) {
-	if knownbug.Shown(t, 2453, "is not told of the refund") {
-		return
-	}
-	s := newStaffedShop(t, 3)
-	s.Order(p.Action{Kind: p.ReportLost, Account: s.id, Device: 1})
-	if !slices.Contains(amountsOf(s.read(s.till, p.Query{Kind: p.QueryStatement}).Statement.Entries), 111) {
-		t.Error("the oldest device in use is not told of the refund of a typed payment")
+// A till of an earlier release calls typed payments good if it finds itself first among the devices in use.
+func TestAStaffTillIsNeverListedAsTheOldestDeviceWhileTypedPaymentsAreHiddenFromIt(t *testing.T) {
+	for rules := 2; rules <= p.NewestRules; rules++ {
+		s := newStaffedShop(t, rules)
+		isOldest := func(v *p.AccountView) bool {
+			return v.Devices[slices.IndexFunc(v.Devices, func(d p.DeviceView) bool { return !d.Lost })].Key == s.till
+		}
+		account, update := p.Query{Kind: p.QueryAccount}, p.Query{Kind: p.QueryUpdate}
+		require.Len(t, s.read(s.till, account).Account.Devices, 2)
+		s.Order(p.Action{Kind: p.ReportLost, Account: s.id, Device: 1})
+		answer := func(q p.Query) *p.Answer {
+			view := s.read(s.till, q)
+			require.Equal(t, rules < 3, isOldest(view.Account))
+			return &p.Answer{Body: q.Body(view)}
+		}
+		for _, read := range []*p.AccountView{fixture.Must(answer(account).View()).Account, &fixture.Must(answer(update).Update()).Account} {
+			require.Len(t, read.Devices, 2)
+			require.True(t, isOldest(read), "this build reads only the true devices")
+		}
 	}
 }
 
