@@ -42,6 +42,8 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 	case "reprints":
 		_, err = p.Receipt(w.receipts[s[2]].Payment.Seq)
 
+	case "refills":
+		_, err = w.client().Sync(w.Context(), d, 0)
 	case "syncs":
 		var r client.Exchanged
 		if slices.Contains(s, "briefly") {

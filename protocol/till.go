@@ -39,3 +39,7 @@ func AskedBy(ref string) DeviceID {
 	_, printer := SplitTill(ref)
 	return cmp.Or(TillOf(ref), printer)
 }
+
+// OfASale is the reference of a refund whose payment answered a request, and may not be confirmed yet.
+// Until it is, the nodes have no other way to tell that a till for staff may read the refund.
+const OfASale = "of a sale"

@@ -36,6 +36,8 @@ type Refundable struct {
 	Date       protocol.Time
 	// Since is a time before which no device of the account had it in hand.
 	Since protocol.Time
+
+	listed bool
 }
 
 // Refundable finds a payment, or says why there is nothing to refund.
@@ -61,7 +63,7 @@ func (t *Table) Refundable(id protocol.SpendID) (r Refundable, err error) {
 			r.LastRefund = max(r.LastRefund, s.Seq)
 		}
 	}
-	if t.judge(best).Listed {
+	if r.listed = t.judge(best).Listed; r.listed {
 		if r.Since = best.Line.At; NamedIn(&best.Entry) == 0 { // another device may have called it good, and refunded it, long before it was confirmed
 			r.Since = min(r.Since, best.GrantedAt)
 		}
@@ -75,10 +77,12 @@ func (t *Table) Refundable(id protocol.SpendID) (r Refundable, err error) {
 // tell the bill's till that, since a refund that was made before the last part may be confirmed after it.
 const ofAPaidBill = "of a paid bill"
 
-// RefundRef returns the reference for a refund of a payment, which is nearly always empty.
+// RefundRef returns the reference for a refund of a payment, which is usually empty.
 func (t *Table) RefundRef(original protocol.SpendID) string {
 	payment, err := t.Refundable(original)
-	if till := TillOf(payment.Ref); err != nil || till == 0 || till == t.Device {
+	if err == nil && !payment.listed && protocol.AskedBy(payment.Ref) != 0 {
+		return protocol.OfASale
+	} else if till := TillOf(payment.Ref); err != nil || till == 0 || till == t.Device {
 		return ""
 	}
 	if sum := tally(t.lessRefunds(believed(t.income(FirstRef(payment.Ref)), 0)), 0); sum.Parts > 1 && sum.Paid >= sum.Asked {

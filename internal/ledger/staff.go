@@ -46,15 +46,15 @@ type History struct {
 	Tell      func(*protocol.Query, []protocol.SpendView) error  // fills in the Line of each spend that it has
 }
 
-// readable says of each line whether a till for staff may read it. A refund can be confirmed
-// before the sale that it pays back, so it is withheld only if its payment is known to be no sale.
+// readable says of each line whether a till for staff may read it. A refund must be known to be of a sale.
+// It can be confirmed before that sale is, and then only its own reference tells.
 func (s Screen) readable(q *protocol.Query, lines []protocol.Line, h History) ([]bool, error) {
 	may, about := make([]bool, len(lines)), protocol.Query{Account: q.Account, Height: q.Height}
 	var refunds []int
 	var originals []protocol.SpendView
 	for i := range lines {
 		line := &lines[i]
-		if may[i] = s.isAboutSale(line, q.Account); may[i] && s.askedOnly && isRefund(line) {
+		if may[i] = s.isAboutSale(line, q.Account); may[i] && s.askedOnly && isRefund(line) && line.Ref != protocol.OfASale {
 			refunds, about.Spends = append(refunds, i), append(about.Spends, line.Refund)
 			originals = append(originals, protocol.SpendView{SpendID: line.Refund, Confirmed: true})
 		}
@@ -64,7 +64,7 @@ func (s Screen) readable(q *protocol.Query, lines []protocol.Line, h History) ([
 	}
 	err := h.Tell(&about, originals)
 	for i, original := range originals {
-		may[refunds[i]] = original.Line == nil || s.isAboutSale(original.Line, q.Account)
+		may[refunds[i]] = original.Line != nil && s.isAboutSale(original.Line, q.Account)
 	}
 	return may, err
 }

@@ -10,7 +10,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -192,9 +191,6 @@ func TestAStaffTillIsNeverListedAsTheOldestDeviceWhileTypedPaymentsAreHiddenFrom
 }
 
 func TestAStaffTillDoesNotReadTheRefundOfWagesThatAreUnconfirmed(t *testing.T) {
-	if knownbug.Shown(t, 2547, "the till reads") {
-		return
-	}
 	c, phone := ledgertest.New(t), fixture.Key("ada")
 	ada, device := c.Open(1000_00, phone)
 	employer, office := c.Open(1000_00, fixture.Key("employer"))

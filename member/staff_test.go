@@ -1,0 +1,36 @@
+package member_test
+
+import (
+	"testing"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
+)
+
+func TestAStaffTillDoesNotReadWagesThatAreMadeGood(t *testing.T) {
+	if knownbug.Shown(t, 2547, "the till reads the wages") {
+		return
+	}
+	w := newWorld(t)
+	w.plays("open ada 0.00 phone", "add till to ada receive-only", "open boss 100.00", "add office to boss", "backup", "office syncs",
+		"office pays ada 10.00 as wages", "phone takes wages", "restore", "add new to boss replacing office", "phone syncs", "make-good wages from boss")
+	if w.plays("till syncs", "till lists") != "0" {
+		t.Error("the till reads the wages")
+	}
+}
+
+func TestAStaffTillHearsOfAnEarlyRefundThatDoesNotSayThatItIsOfASale(t *testing.T) {
+	if knownbug.Shown(t, 2620, "the till lacks the refund") {
+		return
+	}
+	w := newWorld(t)
+	w.plays("open shop 100.00 office", "add till to shop receive-only", "open ana 100.00 phone", "open ben 100.00 tablet",
+		"office requests 4.00 as q", "phone pays q as sale", "office takes sale")
+	// A reference of its own keeps the mark off, as releases 1.0.0 and 2.0.0 have none.
+	fixture.Must(w.phones["office"].Device.Pay(device.Bill{To: w.accounts["ana"], Amount: 1_00, Ref: "dented", Refund: w.receipts["sale"].Payment.ID()}))
+	w.plays("office refills", "office requests 2.00 as later", "tablet pays later", "tablet syncs", "till syncs", "phone syncs")
+	if w.plays("till syncs", "till lists") == "2" {
+		t.Error("the till lacks the refund")
+	}
+}
