@@ -114,15 +114,23 @@ func (p Plan) Run(d *device.Device, now time.Time, send func(Request) Answer) (E
 }
 
 func (c *Client) exchange(ctx context.Context, d *device.Device) *exchange {
-	return &exchange{device: d, send: func(r Request) Answer { return c.Send(ctx, r) }, last: Answer{At: time.Now()}}
+	return &exchange{
+		device: d, last: Answer{At: time.Now()},
+		send:    func(r Request) Answer { return c.Send(ctx, r) },
+		restore: func(w protocol.Witness) error { return c.showWitness(ctx, d, w) },
+	}
 }
 
 // An exchange is a device's side of one spell of signal. It has no network and no clock: it knows only what answers tell it.
 type exchange struct {
 	Exchanged
-	plan   Plan
-	device *device.Device
-	send   func(Request) Answer
+	plan    Plan
+	device  *device.Device
+	send    func(Request) Answer
+	restore func(protocol.Witness) error // nil if the caller does the I/O
+
+	lostPause  protocol.Witness // see heedLostPause
+	pauseShown bool
 
 	mu       sync.Mutex    // guards last while receipts are handed in side by side
 	last     Answer        // the latest, which has the time

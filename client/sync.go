@@ -90,7 +90,13 @@ func (x *exchange) request(ask func() (device.Offer, error)) (Synced, *protocol.
 			again = protocol.CodeOf(err) == protocol.Ahead || protocol.CodeOf(err) == protocol.NoCredit && synced.Confirmed > confirmed
 			confirmed = synced.Confirmed
 		}
-		if !again || request == maxRequests {
+		// The log is confirmed first, or the pause would hold up the payees of a grant that was lost with it.
+		if err == nil && x.lostPause != nil && !x.pauseShown {
+			if err := x.restore(x.lostPause); protocol.CodeOf(err) == protocol.Unavailable { // a refusal must not stop refills for good
+				return synced, standing, err
+			}
+			x.pauseShown, request = true, 0
+		} else if !again || request == maxRequests {
 			return synced, standing, err
 		}
 	}
@@ -196,6 +202,8 @@ func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protoco
 		verdict := f.Result.Code
 		if f.Result.Standing == nil && verdict != protocol.OK {
 			return Synced{}, nil, verdict.Err()
+		} else if err := x.heedLostPause(); err != nil {
+			return Synced{}, nil, err
 		}
 		status, err := d.Adopt(f)
 		if err == nil && status.Confirmed < offer.Through {

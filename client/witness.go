@@ -24,17 +24,18 @@ func (c *Client) restoreSafeguards(ctx context.Context, x *exchange, failure err
 	witness, err := x.device.LostWitness()
 	if witness == nil {
 		return err
+	} else if err := x.heedLostPause(); err != nil { // An earlier request may have won a grant, and lost its answer.
+		return err
 	}
 	before, err := witness.Account()
 	var undone []protocol.ActionKind
 	if err == nil && x.Account != nil {
 		undone = before.SafeguardsLacking(x.Account)
 	}
-	if err != nil || len(undone) == 0 && !stranded || c.Roster().Committee().Rules < 3 || c.Roster().VerifyWitness(witness) != nil {
+	if err != nil || len(undone) == 0 && !stranded || !counts(witness, c.Roster()) {
 		return x.device.DropWitness(nil)
 	}
-	_, err = c.Order(ctx, protocol.Action{Kind: protocol.RestoreSafeguards, Account: before.Account, Witness: witness}, x.device.Identity().Key)
-	if err != nil && protocol.CodeOf(err) != protocol.NotAllowed { // which says that nothing is left to restore
+	if err := x.restore(witness); err != nil {
 		return err
 	} else if stranded {
 		return x.device.DropWitness(nil)
@@ -43,4 +44,39 @@ func (c *Client) restoreSafeguards(ctx context.Context, x *exchange, failure err
 	}
 	left := before.SafeguardsLacking(x.Account)
 	return x.device.DropWitness(slices.DeleteFunc(undone, func(kind protocol.ActionKind) bool { return slices.Contains(left, kind) }))
+}
+
+// counts reports whether the ledger would believe a witness.
+func counts(w protocol.Witness, roster *protocol.Roster) bool {
+	return roster.Committee().Rules >= 3 && roster.VerifyWitness(w) == nil
+}
+
+// showWitness has the ledger restore what a device's witness shows, if anything is left of that.
+func (c *Client) showWitness(ctx context.Context, d *device.Device, w protocol.Witness) error {
+	before, err := w.Account()
+	if err != nil {
+		return err
+	}
+	_, err = c.Order(ctx, protocol.Action{Kind: protocol.RestoreSafeguards, Account: before.Account, Witness: w}, d.Identity().Key)
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		return nil
+	}
+	return err
+}
+
+// heedLostPause comes between an offer's answer and its adoption, since a device may learn of a loss only from that answer.
+// One that saw a pause before the loss takes no more credit until it has shown its witness.
+func (x *exchange) heedLostPause() error {
+	roster := x.device.Roster()
+	if x.restore == nil || x.pauseShown || !roster.LossAcceptedSince(0) {
+		return nil
+	}
+	witness, err := x.device.LostWitness()
+	if witness == nil {
+		return err
+	} else if before, err := witness.Account(); err != nil || !before.Paused || !counts(witness, roster) {
+		return nil
+	}
+	x.lostPause = witness
+	return x.device.Withdraw()
 }

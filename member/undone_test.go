@@ -1,14 +1,17 @@
 package member_test
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
@@ -77,6 +80,77 @@ func TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn(t *testing.T) {
 		require.Equal(t, protocol.Lost, fixture.Must(w.phones["stolen"].Device.Status()).Stopped)
 		require.False(t, slices.ContainsFunc(fixture.Must(d.Notices()), func(n device.Notice) bool { return n.Kind == device.OrderUndone }))
 		require.Nil(t, fixture.Must(d.LostWitness()))
+	}
+}
+
+// afterALostPause returns a world whose phone carries 10.00, has paid 3.00 of that unconfirmed, and has seen a pause that a loss has taken.
+// The loss may have taken its grant too.
+func afterALostPause(t *testing.T, grantLost bool) (*world, *device.Device) {
+	w := newWorld(t)
+	w.plays("open shop 0.00", "open ana 100.00", "add phone to ana")
+	w.backedUp = grantLost
+	fixture.Must(w.client().Sync(t.Context(), w.phones["phone"].Device, 10_00))
+	w.backedUp = true
+	w.order(protocol.Action{Kind: protocol.Pause, Account: w.accounts["ana"]})
+	fixture.Must(w.client().Exchange(t.Context(), w.phones["phone"].Device, client.Plan{ReceiptsOnly: true, Lines: 1}))
+	w.plays("phone pays shop 3.00")
+	w.goOnFromBackup()
+	d := w.phones["phone"].Device
+	require.NoError(t, d.SetWant(90_00))
+	return w, d
+}
+
+func TestADeviceThatSawAPauseWinsNoCreditFromTheLossOfIt(t *testing.T) {
+	for name, ask := range map[string]func(*client.Client, *device.Device) (client.Synced, error){
+		"sync":  func(c *client.Client, d *device.Device) (client.Synced, error) { return c.Sync(t.Context(), d, 0) },
+		"fetch": func(c *client.Client, d *device.Device) (client.Synced, error) { return c.Fetch(t.Context(), d, 50_00) },
+		"exchange": func(c *client.Client, d *device.Device) (client.Synced, error) {
+			x, err := c.Exchange(t.Context(), d, client.PlanSync(d, client.Routine))
+			return x.Synced, err
+		},
+	} {
+		for grantLost, left := range map[bool]protocol.Amount{false: 7_00, true: 0} {
+			w, d := afterALostPause(t, grantLost)
+			for range 2 {
+				synced, now := fixture.Must(ask(w.client(), d)), w.live.Account(w.accounts["ana"])
+				require.Equal(t, []any{protocol.Paused, left, left, true}, []any{synced.Refusal, synced.Remaining, now.Escrow, now.Paused}, "%s %v", name, grantLost)
+				require.Equal(t, []string{"3.00"}, w.balances("shop"))
+			}
+		}
+	}
+}
+
+func TestAWitnessOfAPauseThatLosesSignalBeforeItRestoresThatHasNoMoreCredit(t *testing.T) {
+	for replies := int64(0); ; replies++ {
+		w, d := afterALostPause(t, false)
+		ctx, cut := context.WithCancel(t.Context())
+		var calls atomic.Int64
+		nodes := clienttest.Nodes{Committee: w.live, Link: func(_ context.Context, _ protocol.Node, _ []byte, deliver func()) error {
+			if deliver(); calls.Add(1) > replies {
+				cut()
+			}
+			return ctx.Err()
+		}}
+		_, err := client.New(w.live.Founding, nodes, client.Options{Patience: time.Hour}).Exchange(ctx, d, client.PlanSync(d, client.Routine))
+		cut()
+		require.Equal(t, protocol.Amount(7_00), fixture.Must(d.Status()).Remaining, replies)
+		fixture.Must(w.client().Exchange(t.Context(), d, client.Plan{ReceiptsOnly: true, Lines: 1}))
+		w.plays("phone syncs")
+		require.Equal(t, protocol.Amount(7_00), w.live.Account(w.accounts["ana"]).Escrow, replies)
+		if err == nil {
+			return
+		}
+		require.Equal(t, protocol.Unavailable, protocol.CodeOf(err))
+	}
+}
+
+func TestAPauseThatWasEndedSinceALossKeepsNoCreditFromItsWitness(t *testing.T) {
+	for _, grantLost := range []bool{false, true} {
+		w, d := afterALostPause(t, grantLost)
+		w.order(protocol.Action{Kind: protocol.Pause, Account: w.accounts["ana"]})
+		w.order(protocol.Action{Kind: protocol.Resume, Account: w.accounts["ana"]})
+		require.Equal(t, protocol.Amount(90_00), fixture.Must(w.client().Sync(t.Context(), d, 0)).Remaining)
+		require.False(t, w.live.Account(w.accounts["ana"]).Paused)
 	}
 }
 
