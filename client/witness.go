@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -23,8 +24,6 @@ func (c *Client) restoreSafeguards(ctx context.Context, x *exchange, failure err
 	}
 	witness, err := x.device.LostWitness()
 	if witness == nil {
-		return err
-	} else if err := x.heedLostPause(); err != nil { // An earlier request may have won a grant, and lost its answer.
 		return err
 	}
 	before, err := witness.Account()
@@ -79,4 +78,14 @@ func (x *exchange) heedLostPause() error {
 	}
 	x.lostPause = witness
 	return x.device.Withdraw()
+}
+
+// lookForLoss fetches the handovers if a view lets somebody back into the account. Unlike the answer to a sync, an update
+// does not say that a loss has been accepted, and this one would take the place of the device's witness.
+func (x *exchange) lookForLoss(view *protocol.AccountView) error {
+	heard, err := device.FromTable(x.device, (*sales.Table).LastHeard)
+	if err == nil && heard.Account != nil && len(heard.Account.SafeguardsLacking(view)) > 0 {
+		_, err = x.ask(Request{Kind: CatchUp})
+	}
+	return err
 }

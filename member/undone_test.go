@@ -83,6 +83,24 @@ func TestADeviceShutsOutAgainWhomAnAcceptedLossHasLetBackIn(t *testing.T) {
 	}
 }
 
+func TestADeviceThatOnlyReadsAfterALossKeepsItsWitness(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open ana 100.00 stolen tablet", "backup")
+	w.order(protocol.Action{Kind: protocol.ReportLost, Account: w.accounts["ana"], Device: w.phones["stolen"].Device.Identity().Device})
+	w.plays("tablet syncs")
+	w.goOnFromBackup()
+	for range 10 { // past the heights that the device has seen
+		w.live.Pass(time.Second)
+	}
+	read := func() error {
+		_, err := w.client().Exchange(t.Context(), w.phones["tablet"].Device, client.Plan{ReceiptsOnly: true, Lines: 1})
+		return err
+	}
+	require.Contains(t, []error{nil, device.ErrOvertaken}, read())
+	require.NoError(t, read())
+	require.True(t, w.live.Account(w.accounts["ana"]).Devices[0].Lost)
+}
+
 // afterALostPause returns a world whose phone carries 10.00, has paid 3.00 of that unconfirmed, and has seen a pause that a loss has taken.
 // The loss may have taken its grant too.
 func afterALostPause(t *testing.T, grantLost bool) (*world, *device.Device) {
@@ -134,6 +152,7 @@ func TestAWitnessOfAPauseThatLosesSignalBeforeItRestoresThatHasNoMoreCredit(t *t
 		_, err := client.New(w.live.Founding, nodes, client.Options{Patience: time.Hour}).Exchange(ctx, d, client.PlanSync(d, client.Routine))
 		cut()
 		require.Equal(t, protocol.Amount(7_00), fixture.Must(d.Status()).Remaining, replies)
+		require.NoError(t, d.Learn(w.live.Roster()))
 		fixture.Must(w.client().Exchange(t.Context(), d, client.Plan{ReceiptsOnly: true, Lines: 1}))
 		w.plays("phone syncs")
 		require.Equal(t, protocol.Amount(7_00), w.live.Account(w.accounts["ana"]).Escrow, replies)
