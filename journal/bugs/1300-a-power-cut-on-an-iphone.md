@@ -46,3 +46,6 @@ Any such rule also takes back the promise that a fork gets its device barred, si
 | Take a new key after an unclean stop | It needs signal, and strands the old grant. |
 
 **Test.** `TestADeviceIsNotBarredForAPaymentThatAPowerCutMadeItForget` in `device`, which is expected to fail. Its storage forgets its last write. No Apple device has been tried.
+
+**Read again** by a model that had not seen the argument. The lost write rests on reading alone, and the bar is not shown to be impossible, as this page says. The reader looked for a small part to fix, and found none.
+Handing a payment over before showing its receipt would keep a phone with signal from forking unawares, but every payment would then wait for the network, and the phone would still stop as a copy.

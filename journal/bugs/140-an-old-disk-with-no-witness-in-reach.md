@@ -25,3 +25,5 @@ The cost is that, while any node is down, each start and each handover takes tho
 **Test.** `TestLong_ANodeOnAnOldDiskDoesNotVoteTwiceThoughOnlyLiarsInReachSawItsVotes` in `internal/consensus`, which is expected to fail.
 
 **Second reader.** The argument holds: the node cannot tell the two histories apart. The advice lacked that the peers must be ready.
+
+**Read again** by a model that had not seen the argument. It holds. The two histories give the node the same disk, clock and messages, and the second is within the fault model while the first is not. No part was found that it leaves out.

@@ -22,3 +22,5 @@ We did not have a node ignore a step back of its own clock, since it would then 
 **Second reader.** The argument holds, and the case takes three faults: two nodes down and a wrong clock.
 
 Since [910](910-a-time-over-a-minute-old.md), it can begin once the clock is 50 s slow, if the other two nodes lie and spoil rounds.
+
+**Read again** by a model that had not seen the argument. It shows that no rule serves both this case and its mirror. Both are beyond two faults, so halting is a choice and is not forced. It is the right one, since beyond the fault model the ledger may stop but must not answer wrongly. Nothing was changed.

@@ -17,3 +17,5 @@ Found by: the model that fixed [2223](2223-a-name-check-goes-by-an-old-name.md).
 | Have each sync bring the corrections | It needs a new field under new rules, and a way to tell an account only of its own payees. A wallet with no signal would still show the old name. |
 
 **Test.** `TestADeviceThatHasSyncedShowsAPayeesCorrectedName`, which is expected to fail.
+
+**Read again** by a model that had not seen the argument. No small fix was found. Asking the committee only when a request's name differs from the kept one would spare the daily checks. But that needs signal before the payment is shown, and would leave the old name on typed payments and in the history.

@@ -17,3 +17,6 @@ All the nodes are put back to old disks, and nobody tells them. The stewards ope
 | Bounce payments from before the loss | It [was tried](903-an-old-name-until-the-wallet-hears-of-a-loss.md), and does nothing until the loss is accepted. |
 
 **Test.** `TestNodesThatGoOnFromOldDisksGiveNoNumberAgain`, which is expected to fail.
+
+**Read again** by a model that had not seen the argument. It holds for the nodes, but does not cover the steward who opened the lost accounts. Her program was given a later certificate, and keeps none from one command to the next.
+Showing that before an opening would stop the nodes in time, if the same steward used the same machine. It needs a new file beside each steward's key, and was not built.

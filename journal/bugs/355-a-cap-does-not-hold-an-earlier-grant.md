@@ -26,3 +26,6 @@ That needed no new field: a cap is pending exactly while the device's live escro
 
 **With signal.** The argument covers only a device that hears nothing. One that read its account without asking for a refill, as `serve` does for five minutes at a time, saw its cap and went on paying. It now syncs at once: see `TestADeviceThatOnlyReadsOfANewCapCutsItsGrant`.
 A device that has signal but has not used it still pays. Asking before every payment would slow them all, and would stop no thief, who can turn the signal off. That was not built.
+
+**Read again** by a model that had not seen the argument. It holds while neither the phone nor its payee has heard of the cap. It does not cover a payee who has synced since: the nodes could tell tills of devices whose cap is pending, as they do of lost ones.
+That was not built. It would have tills doubt an honest phone's receipts, which are sure to be paid, and a member whose phone is stolen gets the same effect by reporting it lost.

@@ -30,3 +30,6 @@ A later reader found that macOS and an open page had been given up too soon, and
 The test across boots showed no grant that was lengthened, so the stories now include a clock that is set back before it is read.
 A third reader took out the page's clock, each run's own id, and each of the two lines that keep it a floor, and a test failed each time.
 Others' accounts of macOS agree that its raw clock runs during sleep, and that the boot's id lasts through sleep and hibernation. We still have not run it.
+
+**Read again** by a model that had not seen the argument. It holds between boots and between pages. It does not cover a page's first ten minutes, or systems such as the BSDs, whose time since boot is not read.
+Neither was changed: the first would cost a write at every opening to count ten minutes of a grant that lasts for days, and we cannot run the second.

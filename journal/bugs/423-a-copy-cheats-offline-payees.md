@@ -20,3 +20,5 @@ A deposit cannot cover a loss that grows with the number of tills.
 **Second reader.** The argument holds, even for a till that sets a fresh challenge, since a copy answers it as its original would.
 
 **Paying the second till** from the cheat's account, with no order, is outside that argument. It [was tried](1300-a-power-cut-on-an-iphone.md), and had the member of a restored backup pay twice. The stewards can do it with `cooperative make-good --from`, and the till then counts the sale as paid.
+
+**Read again** by a model that had not seen the argument. It holds for a till that has had no signal since the fork was proved, and one that has is told of the bar. The reader found no further part to fix.
