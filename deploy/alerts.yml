@@ -108,7 +108,8 @@ groups:
           summary: The disk is nine-tenths full, or will be full in two weeks. The node stops when it is.
 
       - alert: ArchiveDamaged
-        expr: increase(tallyline_archive_damage_total[1h]) > 0
+        # A node can meet damage before its first scrape, and its count then shows no rise.
+        expr: increase(tallyline_archive_damage_total[1h]) > 0 or (tallyline_archive_damage_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warn}
         annotations:
           summary: The node met a damaged block and is mending it from its peers. The disk may be dying.

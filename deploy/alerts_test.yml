@@ -265,6 +265,21 @@ tests:
             exp_annotations:
               summary: The node met a damaged block and is mending it from its peers. The disk may be dying.
 
+  - name: a damaged block is met at a start, before the node is first scraped
+    interval: 1m
+    input_series:
+      - {series: 'tallyline_archive_damage_total', values: '0 1x200'}
+      - {series: 'process_start_time_seconds', values: '0x100 6000x100'}
+    alert_rule_test:
+      - {eval_time: 99m, alertname: ArchiveDamaged, exp_alerts: []}
+      - eval_time: 102m
+        alertname: ArchiveDamaged
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: The node met a damaged block and is mending it from its peers. The disk may be dying.
+      - {eval_time: 162m, alertname: ArchiveDamaged, exp_alerts: []}
+
   - name: an unfunded reserve is no alarm, but a drained one is
     interval: 1m
     input_series:
