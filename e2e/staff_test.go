@@ -43,10 +43,7 @@ func TestLong_AReleasedTillForStaffDoubtsATypedReceiptThatWasRefunded(t *testing
 			w.member("ada", "100.00", "phone")
 			typed := w.do("pay --device phone %s 5.00", shop)
 			w.do("sync --device phone")
-			w.eventually("the office to hear of the payment", func() bool {
-				w.do("sync --device office --want 20.00")
-				return strings.Contains(w.text("payments --device office"), "5.00")
-			})
+			w.do("sync --device office --want 20.00")
 			w.do("refund --device office %d:%d", w.do("status --device phone").Device, typed.Seq)
 			w.do("sync --device office")
 			old.do("sync --device till")

@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -201,5 +202,27 @@ func TestAStaffTillDoesNotReadTheRefundOfWagesThatAreUnconfirmed(t *testing.T) {
 	equal(t, c.Confirm(log.Sync(1, 1, p.Request{})).Result.Code, p.OK)
 	if lines := fixture.Must(c.View(&p.Query{Kind: p.QueryStatement, Account: ada, Key: fixture.Public("stall"), Height: c.Height()})).Statement.Entries; len(lines) > 0 {
 		t.Errorf("the till reads that wages of %s were paid back", lines[0].Amount)
+	}
+}
+
+// A cursor of release 2.0.0 is a height, and a count of the lines to pass over there.
+func TestAReleasedStaffTillsCursorSkipsNoSaleWhenTheRulesChange(t *testing.T) {
+	if knownbug.Shown(t, 2622, "the cursor skips") {
+		return
+	}
+	c, phone := ledgertest.Found(ledgertest.Options{Rules: 2}), fixture.Key("customer")
+	s := &staffedShop{Committee: c, till: fixture.Public("till")}
+	s.id, _ = c.Open(0, fixture.Key("shop"))
+	_, device := c.Open(1000, phone)
+	c.Order(p.Action{Kind: p.AddDevice, Account: s.id, Key: s.till, ReceiveOnly: true})
+	log := &fixture.Log{Coop: fixture.NewUnder(2, "Test", 7), Device: device, Key: phone}
+	c.Confirm(log.Sync(1, 0, p.Request{Number: 1, Demand: p.Demand{Want: 500}}))
+	log.Add(fixture.Spend(s.id, 1))
+	log.Add(p.Entry{To: s.id, Amount: 2, Ref: "@till3"})
+	equal(t, c.Confirm(log.Sync(1, 2, p.Request{})).Result.Code, p.OK)
+	counted := len(s.read(s.till, p.Query{Kind: p.QueryStatement, Limit: 1}).Statement.Entries)
+	c.Amend(func(b *p.Bylaws) { b.Rules = 3 })
+	if rest := s.read(s.till, p.Query{Kind: p.QueryStatement}).Statement.Entries[counted:]; len(rest) == 0 {
+		t.Error("the cursor skips the sale")
 	}
 }
