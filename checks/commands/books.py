@@ -200,3 +200,26 @@ def each_device_that_returns_hears_everything_once(r: dict) -> Iterator[str]:
             yield f"{wallet['program']} ends with {said}"
         if wallet["told"] != wallet["taken"]:
             yield f"{wallet['program']} was not told of {wallet['taken'] - wallet['told']}, and was told too often of {wallet['told'] - wallet['taken']}"
+
+
+@rule("snapshots", lambda r: bump(r["balances"], 0), lambda r: r["nodes"][0].update(took_snapshot=False))
+def nodes_that_took_snapshots_have_the_true_balances(r: dict) -> Iterator[str]:
+    yield from (f"node {x['node']} took none" for x in r["nodes"] if not x["took_snapshot"])
+    if r["balances"] != [-paid for paid in r["paid"]]:
+        yield f"those who paid {r['paid']} have {r['balances']}"
+
+
+@rule("snapshots", lambda r: bump(r["nodes"][0]["audits"][0], "spends"), lambda r: r["nodes"][0]["audits"][1].update(ok=False), lambda r: r["nodes"][0]["backup"].update(error="failed"))
+def each_such_node_and_its_backup_end_with_every_spend(r: dict) -> Iterator[str]:
+    for x in r["nodes"]:
+        if "error" in x["backup"] or any(not said.get("ok") or said["spends"] != r["spends"] for said in x["audits"]):
+            yield f"of {r['spends']} spends, and after a kill at `{x['step']}`, the backup said {x['backup']}, and the audits {x['audits']}"
+
+
+@rule("snapshots", lambda r: r["nodes"][0].update(early={"height": 9}, early_audit={"ok": False}),
+      lambda r: r["nodes"][0].update(early={"height": 9}, early_audit={"ok": True, "height": 8}))
+def a_backup_that_is_taken_midway_has_no_gap(r: dict) -> Iterator[str]:
+    """It may fail, or say that it has no block."""
+    for x in r["nodes"]:
+        if x["early"].get("height") and (not x["early_audit"].get("ok") or x["early_audit"]["height"] != x["early"]["height"]):
+            yield f"after a kill at `{x['step']}` it said {x['early']}, and its audit {x['early_audit']}"
