@@ -99,6 +99,7 @@ func (c *Client) Exchange(ctx context.Context, d *device.Device, p Plan) (Exchan
 	x := c.exchange(ctx, d)
 	err := x.run(p)
 	err = cmp.Or(err, c.restoreSafeguards(ctx, x, err))
+	c.heedOrders(ctx, x)
 	if c.options.Experience.note(err == nil && !x.rush && !x.Crowded); x.Refilled {
 		x.Appointment, x.ComeBack = c.appoint(x)
 	}
@@ -152,10 +153,7 @@ type exchange struct {
 
 func (x *exchange) run(p Plan) (err error) {
 	if x.plan = p; p.ReceiptsOnly {
-		if err = x.settleAlone(); err == nil {
-			x.heedCap()
-		}
-		return x.withCard(err)
+		return x.withCard(x.settleAlone())
 	}
 	done := false
 	if p.Keeps != nil {
@@ -175,18 +173,6 @@ func (x *exchange) run(p Plan) (err error) {
 	x.Crowded = x.last.Crowded
 	x.Quiet = err == nil && x.Waiting == 0 && !x.rush && (p.Keeps == nil || !p.Keeps.rush)
 	return x.withCard(err)
-}
-
-// heedCap syncs after all if a read has shown that the device carries more than its cap, since only a sync cuts its grant.
-// No sync does while refills are stopped. If this one fails, the next read tries again.
-func (x *exchange) heedCap() {
-	self, found := DeviceIn(x.Account, x.device.Identity().Device)
-	if !found || !self.CapPending() || self.Barred != protocol.OK || x.Account.Paused || x.Account.Suspended {
-		return
-	}
-	if status, err := x.device.Status(); err == nil && status.Remaining > self.Cap {
-		_, _ = x.sync(0, nil)
-	}
 }
 
 // withCard ends any exchange that may have read the account, since a new name voids the device's card.

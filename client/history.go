@@ -59,5 +59,6 @@ func (c *Client) ReadNews(ctx context.Context, d *device.Device) error {
 	x.plan = Plan{Why: ForNews, Lines: protocol.MaxPage, Till: true, Card: true, ReceiptsOnly: true}
 	x.begin(status, true)
 	_, err = x.update(nil, nil, true)
+	c.heedOrders(ctx, x)
 	return x.withCard(err)
 }

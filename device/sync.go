@@ -177,6 +177,24 @@ func (d *Device) GiveBack(advice *protocol.Standing) (protocol.Amount, error) {
 	})
 }
 
+// CutTo gives back what the device could pay beyond an amount, counted from after an entry of its log, and returns how much that was.
+func (d *Device) CutTo(tip uint64, most protocol.Amount, why protocol.Code) (protocol.Amount, error) {
+	return get(d, func() (protocol.Amount, error) {
+		if d.Life != inUse || tip < d.log.base.Seq || tip > d.log.end.Seq {
+			return 0, nil
+		}
+		paid := d.log.end.Used - d.log.at(tip).Used
+		spare := d.remaining() - max(0, most-paid)
+		if spare <= 0 {
+			return 0, nil
+		}
+		d.Released, d.Grant.Allowance = d.LastRequest, d.Grant.Allowance-spare
+		d.notify(Notice{Kind: GaveBack, Why: why, Amount: spare})
+		d.noteCore()
+		return spare, nil
+	})
+}
+
 // Adopt takes in the answer to an offer. The caller must have verified the
 // confirmation; it may be late, repeated or out of order.
 //

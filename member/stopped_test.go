@@ -1,0 +1,56 @@
+package member_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestACapALowerLimitAndAClosingCutAGrantThoughRefillsAreStopped(t *testing.T) {
+	for _, rules := range []string{"rules 2", "rules 3"} {
+		for _, stop := range []protocol.ActionKind{protocol.Pause, protocol.Suspend} {
+			for _, kind := range []protocol.ActionKind{protocol.CapDevice, protocol.SetLimit, protocol.CloseAccount} {
+				w := newWorld(t)
+				w.plays(rules, "open shop 0.00", "open ana 100.00 phone")
+				d, ana := w.phones["phone"].Device, w.accounts["ana"]
+				fixture.Must(w.client().Sync(t.Context(), d, 80_00))
+				carries := func(want protocol.Amount) {
+					d := w.phones["phone"].Device
+					x := fixture.Must(w.client().Exchange(t.Context(), d, client.PlanSync(d, client.Routine)))
+					got := []protocol.Amount{x.Synced.Remaining, fixture.Must(d.Status()).Remaining, x.Account.Escrow, w.live.Account(ana).Escrow}
+					require.Equal(t, []protocol.Amount{want, want, want, want}, got, "%s %s %s", rules, stop, kind)
+				}
+				w.order(protocol.Action{Kind: stop, Account: ana})
+				w.plays("phone pays shop 5.00")
+				carries(75_00)
+				order, left := protocol.Action{Kind: kind, Account: ana}, protocol.Amount(0)
+				if kind != protocol.CloseAccount {
+					order.Amount, left = 20_00, 15_00
+				}
+				if kind == protocol.CapDevice {
+					order.Device = d.Identity().Device
+				}
+				w.order(order)
+				carries(left)
+				carries(left)
+				require.Equal(t, []string{"5.00"}, w.balances("shop"))
+			}
+		}
+	}
+}
+
+func TestADeviceThatHearsOfACapOrAClosingWithItsNewsCutsItsGrant(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open ana 100.00 phone")
+	d, ana := w.phones["phone"].Device, w.accounts["ana"]
+	for _, order := range []protocol.Action{{Kind: protocol.CapDevice, Device: d.Identity().Device, Amount: 3_00}, {Kind: protocol.CloseAccount}} {
+		order.Account = ana
+		w.order(order)
+		require.NoError(t, w.client().ReadNews(t.Context(), d))
+		require.Equal(t, order.Amount, fixture.Must(d.Status()).Remaining)
+	}
+}
