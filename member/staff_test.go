@@ -3,7 +3,10 @@ package member_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
@@ -32,5 +35,15 @@ func TestAStaffTillHearsOfAnEarlyRefundThatDoesNotSayThatItIsOfASale(t *testing.
 	w.plays("office refills", "office requests 2.00 as later", "tablet pays later", "tablet syncs", "till syncs", "phone syncs")
 	if w.plays("till syncs", "till lists") == "2" {
 		t.Error("the till lacks the refund")
+	}
+}
+
+func TestAStaffTillWithoutTheTurnLeavesANewTypedReceiptToTheSeller(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open shop 100.00 office", "open ana 100.00 phone", "add till to shop receive-only", "phone pays shop 1.00 as old",
+		"wait 1h", "till syncs", "phone pays shop 7.00 as new")
+	for name, sellersChoice := range map[string]bool{"new": true, "old": false} {
+		taken := fixture.Must(w.phones["till"].Device.Take(w.receipts[name], nil))
+		require.Equal(t, []any{sales.WrongTill, sellersChoice}, []any{taken.Why, taken.OtherTill}, name)
 	}
 }

@@ -67,5 +67,6 @@ func (t *Table) mayBeOldAndHidden(s *Sale) bool {
 		return false
 	}
 	age, canRefund := protocol.Period(t.Now)-protocol.Period(s.Time*1000), func(d protocol.DeviceView) bool { return !d.ReceiveOnly }
-	return max(age, -age) > ShowWithin || slices.ContainsFunc(h.Account.Devices, canRefund)
+	// One that belongs to another till is doubted anyway, as perhaps taken there, and is then the seller's to judge if it is new.
+	return max(age, -age) > ShowWithin || s.Receipt.Found&OtherTill == 0 && slices.ContainsFunc(h.Account.Devices, canRefund)
 }

@@ -18,7 +18,7 @@ No block changes. But nodes of two releases must sign the same answers, so this 
 | List every refund | Wages that were paid twice and refunded would show their amount. |
 
 **Cost.** A till for staff no longer lists a typed sale whose receipt it has not seen, and hears of no refund of a typed sale.
-Its statement cannot show that a typed receipt is old or refunded, so it doubts any whose grant is older than its own last sync, unless it is dated within ten minutes and the account has no device that could refund it. At first it went only by the receipt's date, and a model that tested the fix had a refunded one called good. That matters only if it is the account's oldest device, since the others doubt every typed receipt.
+Its statement cannot show that a typed receipt is old or refunded, so it doubts any whose grant is older than its own last sync, unless it is dated within ten minutes and the account has no device that could refund it. At first it went only by the receipt's date, and a model that tested the fix had a refunded one called good. That matters only if it is the account's oldest device, since [the others](2624-a-staff-till-fails-a-new-typed-receipt.md) doubt every typed receipt.
 A till of an earlier release lacks that doubt, so the nodes [have it doubt every typed receipt](2453-an-old-staff-till-trusts-a-typed-receipt.md). A cursor that it was given under version 2 may be refused, or under release 2.0.0 [skip a sale](2622-an-old-staff-tills-cursor-skips-a-sale.md).
 A node looks up one spend for each refund on a page.
 
