@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -88,4 +89,22 @@ func (x *exchange) lookForLoss(view *protocol.AccountView) error {
 		_, err = x.ask(Request{Kind: CatchUp})
 	}
 	return err
+}
+
+// KeepAccount keeps a view of the account that a device has read between syncs. If that shows
+// other safeguards than the device has a witness of, it fetches one too, since only an update will do.
+func (c *Client) KeepAccount(ctx context.Context, d *device.Device, view *protocol.AccountView) error {
+	roster := c.Roster()
+	if err := cmp.Or(d.Learn(roster), d.KeepAccount(view)); err != nil {
+		return err
+	} else if wanted, err := device.FromTable(d, func(t *sales.Table) bool { return t.WantsWitness(view) }); !wanted {
+		return err
+	}
+	u, err := c.Reader(d.Identity().Key).update(ctx, protocol.Query{Kind: protocol.QueryUpdate, Account: view.Account, Height: view.Height})
+	if err != nil {
+		return err
+	} else if c.Roster().LossAcceptedSince(roster.Epoch()) {
+		return device.ErrOvertaken
+	}
+	return d.Keep(nil, func(t *sales.Table) { t.KeepWitness(&u.Account, u.witness) })
 }

@@ -101,6 +101,37 @@ func TestADeviceThatOnlyReadsAfterALossKeepsItsWitness(t *testing.T) {
 	require.True(t, w.live.Account(w.accounts["ana"]).Devices[0].Lost)
 }
 
+func TestADeviceRestoresASecondPauseThoughItNeverSawTheFirstEnd(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open ana 100.00 phone")
+	order := func(kind protocol.ActionKind) {
+		w.plays("wait 1m")
+		w.order(protocol.Action{Kind: kind, Account: w.accounts["ana"]})
+	}
+	order(protocol.Pause)
+	w.plays("phone syncs")
+	w.backup.Pass(time.Hour)
+	w.plays("wait 1h")
+	order(protocol.Resume)
+	w.plays("backup")
+	order(protocol.Pause)
+	w.plays("phone syncs")
+	w.goOnFromBackup()
+	w.plays("phone syncs")
+	require.True(t, w.live.Account(w.accounts["ana"]).Paused)
+}
+
+func TestADeviceRestoresWhatItHasOnlyReadBetweenSyncs(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open ana 100.00 stolen tablet", "backup")
+	c, d, ana := w.client(), w.phones["tablet"].Device, w.accounts["ana"]
+	w.order(protocol.Action{Kind: protocol.ReportLost, Account: ana, Device: w.phones["stolen"].Device.Identity().Device})
+	require.NoError(t, c.KeepAccount(t.Context(), d, fixture.Must(c.ReaderOf(d).Account(t.Context(), ana))))
+	w.goOnFromBackup()
+	w.plays("tablet syncs")
+	require.True(t, w.live.Account(ana).Devices[0].Lost)
+}
+
 // afterALostPause returns a world whose phone carries 10.00, has paid 3.00 of that unconfirmed, and has seen a pause that a loss has taken.
 // The loss may have taken its grant too.
 func afterALostPause(t *testing.T, grantLost bool) (*world, *device.Device) {

@@ -213,10 +213,6 @@ pays most with no signal. The credit moves as the old one and then the new one s
 		if err != nil {
 			return nil, err
 		}
-		result, err := s.order(action)
-		if err == nil && s.device != nil {
-			_, _ = s.readAccount() // only so that `status` knows; the order is carried out
-		}
-		return result, err
+		return s.order(action)
 	})
 }

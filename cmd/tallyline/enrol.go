@@ -27,7 +27,7 @@ func (s *session) enrolledIn(dir string, d *device.Device) enrolled {
 	id := d.Identity()
 	if id.Device != 0 {
 		if view, err := s.Reader(id.Key).Account(s.ctx, id.Account); err == nil { // or else it doubts them until then
-			_ = d.KeepAccount(view)
+			_ = s.KeepAccount(s.ctx, d, view)
 		}
 	}
 	return enrolled{id.Account, id.Device, false, dir}

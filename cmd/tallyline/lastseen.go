@@ -26,7 +26,7 @@ func (s *session) refresh(why client.Reason, keeps *client.Appointment) (client.
 func (s *session) readAccount() (*protocol.AccountView, error) {
 	view, err := s.reader().Account(s.ctx, s.account)
 	if err == nil && s.device != nil {
-		_ = s.device.KeepAccount(view) // the next sync brings it too
+		_ = s.KeepAccount(s.ctx, s.device, view) // the next sync brings it too
 	}
 	return view, err
 }

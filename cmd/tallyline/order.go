@@ -36,6 +36,8 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 		result, err := s.give(action)
 		if err != nil {
 			return nil, err
+		} else if s.device != nil {
+			_, _ = s.readAccount() // for `status`, and as a witness; the order is carried out
 		}
 		return s.doneWith(action, result), nil
 	}

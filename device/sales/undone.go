@@ -1,6 +1,7 @@
 package sales
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -16,11 +17,20 @@ func (t *Table) Undone() []protocol.ActionKind { return t.news.undone }
 // A witness is kept after its epoch, and a digest of its safeguards.
 const witnessHeader = 4 + len(protocol.Hash{})
 
-// KeepWitness keeps that of a view, unless the last shows the same or is still needed.
+// KeepWitness keeps that of a view, if it is wanted.
 func (t *Table) KeepWitness(view *protocol.AccountView, w protocol.Witness) {
-	if w == nil || t.DropLines {
-		return
+	if w != nil && t.WantsWitness(view) {
+		t.store.Put([]byte{theWitness}, append(t.headerOf(view), w...))
 	}
+}
+
+// WantsWitness reports false if the last witness shows the same as a view, or is still needed.
+// Two views of a pause are never the same, since it may have ended and begun again between them.
+func (t *Table) WantsWitness(view *protocol.AccountView) bool {
+	return !t.DropLines && (view.Paused || !bytes.HasPrefix(t.store.Get([]byte{theWitness}), t.headerOf(view))) && t.LostWitness() == nil
+}
+
+func (t *Table) headerOf(view *protocol.AccountView) []byte {
 	shown, _ := binary.Append(slices.Clone(view.Recovery[:]), binary.BigEndian, view.Paused)
 	for _, d := range view.Devices {
 		if d.Lost {
@@ -28,10 +38,7 @@ func (t *Table) KeepWitness(view *protocol.AccountView, w protocol.Witness) {
 		}
 	}
 	digest := protocol.HashOf(shown)
-	header := append(binary.BigEndian.AppendUint32(nil, t.Epoch), digest[:]...)
-	if kept := t.store.Get([]byte{theWitness}); !slices.Equal(kept[:min(len(kept), witnessHeader)], header) && t.LostWitness() == nil {
-		t.store.Put([]byte{theWitness}, append(header, w...))
-	}
+	return append(binary.BigEndian.AppendUint32(nil, t.Epoch), digest[:]...)
 }
 
 // LostWitness returns the one that is kept, if a loss has been accepted since.
