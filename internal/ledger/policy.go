@@ -186,7 +186,7 @@ func (h *household) whyLess(keep protocol.Amount) protocol.Reason {
 // this advice only if it is above its cap, and is about to pay, so it is asked for no more than the cap needs.
 func (h *household) keep() protocol.Amount {
 	self, credit, target := h.members[0], h.credit(), h.target()
-	backed := max(0, self.escrow+h.free+h.dues)
+	backed := h.backed()
 	switch {
 	case h.fetch > 0 && self.escrow > self.cap:
 		return self.cap
@@ -199,3 +199,6 @@ func (h *household) keep() protocol.Amount {
 	}
 	return min(self.escrow, self.cap)
 }
+
+// backed is the most escrow that the account's limit allows the syncing device.
+func (h *household) backed() protocol.Amount { return max(0, h.members[0].escrow+h.free+h.dues) }

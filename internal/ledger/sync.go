@@ -84,7 +84,7 @@ func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 
 	// Is there credit for the new ones? Those that it covers are confirmed, whatever becomes of the rest.
 	fresh := beyondTip(v, d)
-	moves := withinGrant(fresh, l.coverable(d))
+	moves := l.covered(v.Device, fresh)
 	switch {
 	case len(moves) == len(fresh):
 		return protocol.OK, moves
@@ -269,7 +269,9 @@ func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *proto
 	}
 	if request.Number > 0 && l.refusal(d) == protocol.OK {
 		h := l.household(id, request)
-		s.Keep = h.keep()
+		if s.Keep = h.keep(); s.Keep == 1 && l.Rules() >= 3 { // The policy leaves each device one unit, even of no credit.
+			s.Keep = min(s.Keep, h.backed())
+		}
 		s.Why = h.whyLess(s.Keep)
 	} else if request.Number > 0 && l.Rules() >= 2 && l.refusal(d) == protocol.Suspended && l.mustSurrender(d) {
 		s.Keep, s.Why = 0, protocol.ForClosing
