@@ -330,6 +330,19 @@ func TestACopyThatWasNeverFinishedFailsItsAudit(t *testing.T) {
 	require.NoError(t, auditOf(restored), "a node has made the folder its own")
 }
 
+func TestABackupThatFailedBeforeItsFirstBlockDoesNotRestore(t *testing.T) {
+	node, handOver := nodeWithHandovers(t)
+	handOver()
+	require.NoError(t, os.WriteFile(node.HandoversFile(), []byte("damaged"), 0o600))
+	backup := filepath.Join(t.TempDir(), "backup")
+	_, err := copyNode(t.Context(), node.Dir, backup, false)
+	require.ErrorContains(t, err, "handovers")
+	for _, restoring := range []bool{false, true} {
+		_, err := copyFolder(t.Context(), backup, filepath.Join(t.TempDir(), "second"), !restoring, restoring)
+		require.ErrorIs(t, err, store.ErrUnfinished)
+	}
+}
+
 func TestOnlyABackupThatIsNotRefusedChangesTheCopysSettings(t *testing.T) {
 	node, handOver := nodeWithHandovers(t)
 	handOver()

@@ -34,8 +34,7 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatch
 	if err != nil {
 		return 0, err
 	}
-	blocks := fsys.PathJoin(to, archiveFolder)
-	if err := disk.MakeFolder(fsys, blocks); err != nil {
+	if err := disk.MakeFolder(fsys, to); err != nil {
 		return 0, err
 	}
 	lock, err := lock(fsys, to)
@@ -43,20 +42,17 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, watcher *CopyWatch
 		return 0, err
 	}
 	defer lock.Close()
-	earlier, err := archive.OpenReader(fsys, blocks)
+	earlier, err := beginCopy(fsys, to)
 	if err == nil {
 		err = earlier.CheckSource(source)
 	}
 	if err == nil && watcher.Ready != nil {
 		err = withLastEpoch(source, watcher.Ready)
 	}
-	if err == nil && earlier.Height() == 0 {
-		err = disk.Replace(fsys, fsys.PathJoin(to, unfinishedFile), func(io.Writer) error { return nil })
-	}
 	if err != nil {
 		return 0, err
 	}
-	target, err := archive.Open(fsys, blocks, archive.DefaultVolumeSize, slog.Default())
+	target, err := archive.Open(fsys, fsys.PathJoin(to, archiveFolder), archive.DefaultVolumeSize, slog.Default())
 	if err != nil {
 		return 0, err
 	}
@@ -77,6 +73,20 @@ const unfinishedFile = "UNFINISHED"
 
 // ErrUnfinished is the error of auditing such a copy, or of copying it again.
 var ErrUnfinished = errors.New("the backup or restore that made this copy never finished, so it may lack blocks")
+
+// beginCopy returns the blocks that a copy already has. If it has none, it is first marked as unfinished.
+func beginCopy(fsys disk.FS, folder string) (*archive.Reader, error) {
+	blocks := fsys.PathJoin(folder, archiveFolder)
+	if earlier, err := archive.OpenReader(fsys, blocks); !errors.Is(err, fs.ErrNotExist) && (err != nil || earlier.Height() > 0) {
+		return earlier, err
+	}
+	if err := disk.Replace(fsys, fsys.PathJoin(folder, unfinishedFile), func(io.Writer) error { return nil }); err != nil {
+		return nil, err
+	} else if err := disk.MakeFolder(fsys, blocks); err != nil {
+		return nil, err
+	}
+	return archive.OpenReader(fsys, blocks)
+}
 
 func checkFinished(fsys disk.FS, folder string) error {
 	_, err := fsys.Stat(fsys.PathJoin(folder, unfinishedFile))
