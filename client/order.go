@@ -166,7 +166,7 @@ func (c *Client) OrderFrom(ctx context.Context, d *device.Device, action protoco
 
 // ResignFor has a device, which may be nil, resign its turns if an order reports it lost.
 func ResignFor(d *device.Device, order *protocol.Order) error {
-	if d == nil || order.Action.Kind != protocol.ReportLost || order.Action.Device != d.Identity().Device {
+	if d == nil || order.Action.Kind != protocol.ReportLost && order.Action.Kind != protocol.RetireCopy || order.Action.Device != d.Identity().Device {
 		return nil
 	}
 	return d.Resign(order.Expires)

@@ -94,8 +94,11 @@ func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, bef
 func (c *Client) retire(ctx context.Context, d *device.Device, since uint32, before device.Status) error {
 	// The device is reported lost before it surrenders, or another process's sync could win a new grant in between.
 	// NotAllowed means that it has been reported lost already.
-	id := d.Identity()
-	_, err := c.orderUnlessLoss(ctx, since, d, protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key)
+	id, kind := d.Identity(), protocol.ReportLost
+	if before.Stopped == device.RestoredCopy && c.Roster().Committee().Rules >= 3 { // Its original may still take payments, so its successor must wait.
+		kind = protocol.RetireCopy
+	}
+	_, err := c.orderUnlessLoss(ctx, since, d, protocol.Action{Kind: kind, Account: id.Account, Device: id.Device}, id.Key)
 	if err != nil && protocol.CodeOf(err) != protocol.NotAllowed {
 		return err
 	}

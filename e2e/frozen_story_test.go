@@ -284,6 +284,7 @@ func (h *history) vacantNumbers() {
 	h.order(p.OK, p.Action{Kind: p.ReopenAccount, Account: standing.Account, Name: "lost", Amount: 10_00, Key: fixture.Public("lost")})
 	h.order(p.OK, p.Action{Kind: p.RegainDevice, Account: standing.Account, Device: standing.Device, Key: standing.Key, Standing: lost.Encode()}, fixture.Key("lost"))
 	h.order(p.OK, p.Action{Kind: p.RestoreSafeguards, Account: robbed.Account, Witness: p.NewWitness(asked, told.Encode())})
+	h.order(p.OK, p.Action{Kind: p.RetireCopy, Account: last.id, Device: last.phones[0].Device}, last.phones[0].Key)
 }
 
 // handovers ends epochs in every way, while a receipt from before them is still to be handed in.

@@ -52,6 +52,7 @@ const (
 	RenameAccount    ActionKind = "rename_account"
 
 	RestoreSafeguards ActionKind = "restore_safeguards" // that an accepted loss has undone
+	RetireCopy        ActionKind = "retire_copy"        // ReportLost, by a copy that cannot speak for its original
 	AppointBookkeeper ActionKind = "appoint_bookkeeper" // a key that reads one account, and can do nothing else
 	DismissBookkeeper ActionKind = "dismiss_bookkeeper"
 )
@@ -144,8 +145,7 @@ var ActionSpecs = []ActionSpec{{
 	},
 }, {
 	// A device retires by reporting itself lost.
-	Kind: ReportLost, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByNamedDevice,
-	says: func(a *Action) Sentence { return Sentence{"take device ", a.Device, " of ", a.Account, " out of use"} },
+	Kind: ReportLost, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByNamedDevice, says: sayLost,
 }, {
 	Kind: Honour, fields: []field{accountField, deviceField, amountField, firstField}, By: ByRecoveryKey,
 	says: func(a *Action) Sentence {
@@ -205,6 +205,8 @@ var ActionSpecs = []ActionSpec{{
 	Kind: RegainDevice, Since: 2, fields: []field{accountField, deviceField, keyField, nameField, receiveOnlyField, standingField}, By: ByRecoveryKey, says: sayRegaining,
 }, {
 	Kind: RestoreSafeguards, Since: 3, fields: []field{accountField, witnessField}, By: ByWitness, says: sayRestoring,
+}, {
+	Kind: RetireCopy, Since: 3, fields: []field{accountField, deviceField}, By: ByNamedDevice, says: sayLost,
 }, {
 	Kind: MoveIn, Since: 2, fields: []field{booksField}, By: ByClerk, says: sayMoveIn, lists: listMoveIn,
 }, {
@@ -501,4 +503,8 @@ func sayNewDevice(a *Action) Sentence {
 		s = append(s, ", and take device ", old, " out of use")
 	}
 	return s
+}
+
+func sayLost(a *Action) Sentence {
+	return Sentence{"take device ", a.Device, " of ", a.Account, " out of use"}
 }

@@ -87,6 +87,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.RenameAccount:    {aMember, always((*Ledger).rename)},
 
 	protocol.RestoreSafeguards: {aMember, (*Ledger).restoreSafeguards},
+	protocol.RetireCopy:        {aDevice, always(func(l *Ledger, a allowedAction) { l.reportLost(a.Device) })},
 	protocol.AppointBookkeeper: {aMember, always((*Ledger).appointBookkeeper)},
 	protocol.DismissBookkeeper: {aMember, always((*Ledger).dismissBookkeeper)},
 }

@@ -151,7 +151,7 @@ func settingsOf(a *protocol.Action, by Signer) (cells []cell) {
 		return []cell{mainSetting.of(account)}
 	case protocol.CapDevice:
 		return []cell{capSetting.of(account, uint32(a.Device))}
-	case protocol.Honour, protocol.ReportLost:
+	case protocol.Honour, protocol.ReportLost, protocol.RetireCopy:
 		return []cell{honourSetting.of(account, uint32(a.Device))}
 	case protocol.Invite, protocol.AcceptInvitation, protocol.ReplaceRecovery:
 		if by == (Signer{}) {
@@ -180,7 +180,7 @@ func restsOn(a *protocol.Action, by Signer) []cell {
 	name, _, _ := a.Identity()
 	cells, recovery := append(settingsOf(a, by), cell(name)), recoverySetting.of(uint32(a.Account))
 	switch account := uint32(a.Account); a.Kind {
-	case protocol.ReportLost: // It undoes nothing.
+	case protocol.ReportLost, protocol.RetireCopy: // It undoes nothing.
 		cells = []cell{cell(name)}
 	case protocol.AddDevice, protocol.AppointBookkeeper: // The stewards may have shut out every key since.
 		cells = append(cells, givenKeySetting.of(account))
