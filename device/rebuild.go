@@ -69,6 +69,8 @@ func (d *Device) orRebuilt(store ordered.Store, work func(*sales.Table)) error {
 	return d.afterDamage(d.transact(store, work), store, work)
 }
 
+var errNotRebuilt = errors.New("this device's table of sales must be rebuilt, but could not be read just now; check the disk, and try again")
+
 // afterDamage rebuilds the table and does some work on it, if a store's failure calls for that. It returns any other as it is.
 func (d *Device) afterDamage(damage error, store ordered.Store, work func(*sales.Table)) error {
 	twin, twinned := store.(ordered.Twinned)
@@ -77,7 +79,7 @@ func (d *Device) afterDamage(damage error, store ordered.Store, work func(*sales
 	}
 	remains, table, err := twin.Remains()
 	if err != nil {
-		return fmt.Errorf("%w (%v)", damage, err)
+		return fmt.Errorf("%w: %w", errNotRebuilt, err)
 	}
 	rows, err := d.rebuild(twin, remains, table)
 	if err == nil {

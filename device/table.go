@@ -46,7 +46,7 @@ func (d *Device) edit(work func(*sales.Table)) error {
 // In the place of a table that cannot be read at all, it gives an empty one.
 func (d *Device) consult(look func(*sales.Table)) error {
 	err := d.peek(look)
-	if errors.Is(err, ordered.ErrCorrupt) {
+	if errors.Is(err, ordered.ErrCorrupt) || errors.Is(err, errNotRebuilt) {
 		d.damage = max(d.damage, noticed)
 		return d.transact(ordered.Memory(), look)
 	}

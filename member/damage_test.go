@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -263,6 +264,32 @@ func TestFilesThatAreBothDamagedAreKept(t *testing.T) {
 	}
 	s.trade(1)
 	require.Len(t, fixture.Must(fs.Glob(os.DirFS(string(dir)), "sales.*.damaged-*")), 2)
+}
+
+func TestAReadErrorAtAnyStepOfARebuildCondemnsNoDevice(t *testing.T) {
+	for fatal, reads := 1, 1; fatal <= reads; fatal++ {
+		browser := &inBrowser{list: new(device.Memory)}
+		s := newTradingShop(t, browser)
+		s.trade(2)
+		earlier := maps.Clone(browser.pages.Stored)
+		fixture.Must(s.Issue("hay", 1_00, ""))
+		reads, browser.pages.Stored, browser.pages.Fail = 0, earlier, func(step string) error {
+			if step == "read" {
+				if reads++; reads == fatal {
+					return syscall.EIO
+				}
+			}
+			return nil
+		}
+		if _, err := s.Device.Receipts(); err != nil {
+			require.ErrorContains(t, err, syscall.EIO.Error())
+			require.NotContains(t, err.Error(), "new device")
+			require.NotEqual(t, device.CorruptLog, protocol.CodeOf(err))
+		}
+		browser.pages.Fail = nil
+		bills, receipts := s.kept()
+		require.Equal(t, []int{2, 1}, []int{bills, receipts}, "read %d", fatal)
+	}
 }
 
 // kept counts the bills and the receipts that the shop still has.

@@ -159,6 +159,35 @@ func TestAPassingErrorIsNotTakenForDamage(t *testing.T) {
 	}
 }
 
+func TestAPassingErrorLeavesNoFurtherFileAndOnlyAChangeReplacesTheCopy(t *testing.T) {
+	for name, other := range map[string]string{TableName: TwinName, TwinName: TableName} {
+		disk := newFakeDisk()
+		require.NoError(t, putRound(tableOn(disk), 1))
+		sound := disk.names[name]
+		require.EqualValues(t, 1, roundIn(t, tableOn(&balksOnce{disk, name})))
+		require.Same(t, sound, disk.names[name])
+		require.NoError(t, putRound(tableOn(&balksOnce{disk, name}), 2))
+		require.NoError(t, ordered.Twin(newTableFiles(&balksOnce{disk, name})).Check())
+		require.Equal(t, []string{TableName, TwinName}, fixture.Must(disk.Names()))
+		delete(disk.names, other)
+		require.EqualValues(t, 2, roundIn(t, tableOn(disk)))
+	}
+}
+
+// balksOnce fails the first time that it is to open one file.
+type balksOnce struct {
+	disk
+	name string
+}
+
+func (b *balksOnce) Open(name string) (file, error) {
+	if name != b.name {
+		return b.disk.Open(name)
+	}
+	b.name = ""
+	return nil, syscall.EIO
+}
+
 func TestAFileThatIsHeldOrCannotBeOpenedStopsNothing(t *testing.T) {
 	dir := t.TempDir()
 	require.NoError(t, putRound(tableOn(osDisk(dir)), 1))

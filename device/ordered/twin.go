@@ -71,8 +71,8 @@ func (s twin) Check() error {
 		return err
 	}
 	defer t.Unlock()
-	if t.alone { // Lock has just checked all that there is
-		return nil
+	if t.alone {
+		return t.copyAgain()
 	}
 	return cmp.Or(t.mend(0), t.mend(1))
 }
@@ -113,7 +113,7 @@ type twinPages struct {
 
 	index  *index
 	newest int // a copy that has that index
-	// alone says that the other does not, and could not be made again. foreign says that it may hold rows of its own.
+	// alone says that the other does not, and has not been made again. foreign says that it may hold rows of its own.
 	alone, foreign bool
 	checked        *index // the last for which pages were scrubbed, or a copy was to be made again
 }
@@ -176,8 +176,11 @@ var (
 func (t *twinPages) adopt(copy int, found [2]*index, othersFailure error) error {
 	own, other, wasAlone := found[copy], found[1-copy], t.alone
 	t.index, t.newest, t.alone = own, copy, other == nil || !bytes.Equal(other.stored, own.stored)
-	t.foreign = isPassing(othersFailure) || othersFailure == errAnothers || other != nil && (other.Table != own.Table || other.Commits >= own.Commits)
-	if t.checked == t.index && t.alone == wasAlone {
+	t.foreign = othersFailure == errAnothers || other != nil && (other.Table != own.Table || other.Commits >= own.Commits)
+	if isPassing(othersFailure) { // that copy may be sound, so only Write and Check replace it
+		t.checked = nil
+		return nil
+	} else if t.checked == t.index && t.alone == wasAlone {
 		return nil
 	}
 	if t.checked = t.index; !t.alone {
