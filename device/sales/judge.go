@@ -120,7 +120,7 @@ func Judge(s *Sale, from Standpoint) (v Verdict) {
 		v.State = State{Refused, Bounced}
 	case v.Listed:
 		v.State = State{Confirmed, protocol.OK}
-	case s.Has(MadeGood) && from.Roster.OnPath(s.Line.Stamp) && v.Receipt.Progress != Confirmed: // that line counts in its place
+	case s.Has(MadeGood) && !s.Has(Contested) && from.Roster.OnPath(s.Line.Stamp) && v.Receipt.Progress != Confirmed: // that line counts in its place
 		v.State = State{Refused, protocol.Code(protocol.MovedByMakingGood)}
 	default:
 		v.State, v.Hidden = v.Receipt, s.Has(Twin) || !s.Has(Shown|Own)

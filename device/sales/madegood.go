@@ -4,6 +4,9 @@ import "ferrowmere.coop/tallyline/protocol"
 
 // The stewards can pay for a sale whose spend the ledger has not paid. That line of the statement counts
 // in the takings, in the sale's place. It names no bill, so the sale still stands for it there.
+//
+// The line has only the sale's number, which a cheat can have used at each of an account's tills. So where there are several,
+// the sale is Contested, and stands as it did, until the ledger has its receipt and has not barred the payer.
 
 // wasMadeGood is the reason of such a sale.
 const wasMadeGood = protocol.Code(protocol.MovedByMakingGood)
@@ -16,10 +19,20 @@ func (t *Table) noteMadeGood(line *Sale) {
 	id, _ := protocol.ParseSpend(line.Ref)
 	for s := range t.under(spendKey(byNumber, id)...) {
 		if !t.judge(s).Listed {
-			t.change(s, func() { s.Marks, s.Line = s.Marks&^Listed|MadeGood, line.Line })
+			t.change(s, func() {
+				if t.hasOtherTills() && t.standIn(s) == nil { // a line that is fetched again changes nothing
+					s.Marks |= Contested
+				}
+				s.Marks, s.Line = s.Marks&^Listed|MadeGood, line.Line
+			})
 			t.settleMadeGood(s)
 		}
 	}
+}
+
+func (t *Table) hasOtherTills() bool {
+	view := t.LastHeard().Account
+	return view == nil || len(view.Devices)+len(view.OldTills) > 1
 }
 
 // standIn returns the row that has made a sale good, or nil.
@@ -73,6 +86,14 @@ func (t *Table) settleMadeGood(s *Sale) bool {
 		s.Answer.Waits, s.Marks = protocol.OK, s.Marks|Noticed
 	})
 	return true
+}
+
+// settleUncontested is settleMadeGood for a receipt that still waits, once all has been tried.
+func (t *Table) settleUncontested(s *Sale, q *Question) bool {
+	if q.HandedIn && !q.Barred && !q.Displaced() {
+		t.change(s, func() { s.Marks &^= Contested })
+	}
+	return t.settleMadeGood(s)
 }
 
 // mayBeForged reports whether neither the till nor the ledger has found the receipt to be its device's own.

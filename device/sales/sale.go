@@ -44,21 +44,22 @@ type Key struct {
 type Marks uint32
 
 const (
-	Listed   Marks = 1 << iota // the statement has it
-	Shown                      // this device was shown its receipt
-	Unseen                     // a simulation stood in for that
-	Recalled                   // and has since made the receipt
-	Dated                      // the till's own clock gave its Date
-	Untold                     // the seller may not have had the receipt's verdict
-	Lapsed                     // the receipt was paid, every grant that could back it has expired, and its hand-in is gone
-	Counted                    // the seller was told of it from the statement alone
-	Own                        // this device made it, and knows that from its log
-	Returned                   // the statement has its bounce
-	Follows                    // its bill had a part already
-	Twin                       // another row has the same payment, with a better receipt under another key
-	Noticed                    // a person has seen its refusal
-	Bare                       // its hand-in was lost
-	MadeGood                   // the cooperative has paid for it, in the Line
+	Listed    Marks = 1 << iota // the statement has it
+	Shown                       // this device was shown its receipt
+	Unseen                      // a simulation stood in for that
+	Recalled                    // and has since made the receipt
+	Dated                       // the till's own clock gave its Date
+	Untold                      // the seller may not have had the receipt's verdict
+	Lapsed                      // the receipt was paid, every grant that could back it has expired, and its hand-in is gone
+	Counted                     // the seller was told of it from the statement alone
+	Own                         // this device made it, and knows that from its log
+	Returned                    // the statement has its bounce
+	Follows                     // its bill had a part already
+	Twin                        // another row has the same payment, with a better receipt under another key
+	Noticed                     // a person has seen its refusal
+	Bare                        // its hand-in was lost
+	MadeGood                    // the cooperative has paid for it, in the Line
+	Contested                   // that Line may be for another till's sale under the same number
 )
 
 // Has reports whether the sale has any of some marks.

@@ -24,7 +24,6 @@ type Question struct {
 
 	key       Key
 	completed int
-	madeGood  bool
 	unchecked []byte
 }
 
@@ -48,7 +47,7 @@ func (t *Table) Questions() []Question {
 	s := new(Sale) // a till may have a hundred thousand, so one row's memory does for all
 	for _, key := range keys {
 		mustAgree(t.load(s, key))
-		q := Question{Received: t.received(s), key: key, completed: s.Receipt.Completed, madeGood: s.Has(MadeGood)}
+		q := Question{Received: t.received(s), key: key, completed: s.Receipt.Completed}
 		if s.Receipt.Found&(LaterCommittee|LaterVersion) != 0 {
 			q.unchecked = t.handIn(key).unchecked
 		}
@@ -166,9 +165,9 @@ type Answers struct {
 func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 	s := new(Sale)
 	for i, q := range a.Questions {
-		fate := q.Fate(t.Roster)
+		fate, waited := q.Fate(t.Roster), q.Waits
 		if fate == protocol.OK {
-			if open = append(open, q); q.Due() || q.waits() == q.Waits && !q.madeGood { // The second release did not settle those.
+			if open = append(open, q); q.Due() {
 				continue
 			}
 			q.Waits = q.waits()
@@ -187,8 +186,8 @@ func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 			if t.change(s, func() { t.decide(s, q, Answer{Fate: fate, Stamp: a.Stamp, At: a.At}) }); !t.settleMadeGood(s) && !known {
 				news = append(news, t.received(s))
 			}
-		case t.settleMadeGood(s):
-		case s.Receipt.Completed == q.completed:
+		case t.settleUncontested(s, q):
+		case q.Waits != waited && s.Receipt.Completed == q.completed:
 			t.change(s, func() {
 				if s.Answer.Waits = q.Waits; q.Waits == NeedsRest { // the last stretch marks the place, and the others leave their room
 					t.dropStretches(s, 1)

@@ -153,6 +153,9 @@ func (t *Table) leaveVersion2() {
 	for s := range t.all() {
 		if s.From == t.Account {
 			t.store.Put(s.in(byPayee, uint64(s.To)), nil)
+		} else if s.Has(MadeGood) && Judge(s, Standpoint{Roster: then}).Receipt.Progress == Refused && t.hasOtherTills() { // It stays refused, so no index changes.
+			s.Marks |= Contested
+			t.write(s.Key.appendTo([]byte{theRows}), s.walk)
 		}
 	}
 }
