@@ -93,7 +93,7 @@ func Create(storage Home, config Config, id Identity) (*Device, error) {
 	start := position{Head: protocol.HashOf(append([]byte("tallyline/1/first-head"), id.Key...))}
 	d.log, d.roster = log{base: start, end: start}, d.roster.FollowText(config.Handovers)
 	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device, Want: Automatic}
-	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), stampOf(d.storage)
+	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), StampOf(d.storage)
 	if err := d.compact(); err != nil {
 		return nil, err
 	}
@@ -179,12 +179,13 @@ func (d *Device) reload(records [][]byte) {
 	}
 	_ = s.follow(s.roster.FollowText(d.config.Handovers).HandoversSince(s.roster.Epoch())) // They have verified.
 	d.state = s
-	if stamp := stampOf(d.storage); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
+	if stamp := StampOf(d.storage); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
 		_ = d.stop(copied)
 	}
 }
 
-func stampOf(storage Storage) int64 {
+// StampOf returns 0 for a storage that is not Stamped.
+func StampOf(storage Storage) int64 {
 	if s, ok := storage.(Stamped); ok {
 		return s.Stamp()
 	}
@@ -239,7 +240,7 @@ func (d *Device) Enrolled(account protocol.AccountID, id protocol.DeviceID, orig
 			return protocol.Errorf(protocol.AlreadyEnrolled, "this is already device %d of account %s", d.Device, d.Account)
 		}
 		if d.Device == 0 {
-			d.Stamp = stampOf(d.storage) // moving it was harmless until now, since it had signed nothing
+			d.Stamp = StampOf(d.storage) // moving it was harmless until now, since it had signed nothing
 			d.Origin = origin
 		}
 		d.Account, d.Device = account, id

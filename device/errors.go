@@ -60,7 +60,8 @@ func Stop(why protocol.Code) error {
 
 // ErrCorrupt is what a Storage wraps when it has lost or mangled a record.
 var ErrCorrupt = protocol.Errorf(CorruptLog,
-	"the device's log is damaged; keep it, do not restore a backup, report the device lost and add a new one")
+	"the device's log is damaged, so its unsynced payments, unsettled receipts, bills and standing orders cannot be used; confirmed payments are not affected; "+
+		"keep it, do not restore a backup, report the device lost and add a new one")
 
 // ErrDropped is the refusal of a device that was added in blocks which the committee has lost.
 var ErrDropped = protocol.Errorf(Stranded,

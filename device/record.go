@@ -175,7 +175,7 @@ func (d *Device) Leave(to Storage, move func(record []byte) error) error {
 		_ = d.flush()                                          // It may be leaving a full disk.
 		d.unwritable = errors.New("the device is being moved") // or a last note could bring its old log back
 		moved := d.state
-		moved.Stamp = stampOf(to)
+		moved.Stamp = StampOf(to)
 		return move(moved.whole())
 	})
 }

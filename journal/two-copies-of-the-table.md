@@ -17,7 +17,7 @@ Receipts, bills, events and undelivered webhooks cannot be fetched again. Their 
 - Page 0 of each copy is an index, with a count of commits and the checksum of every other page. So a page that is damaged, missing or out of date is never believed.
 - A change is acknowledged only when both copies have it.
 - Each read checks both copies, and each commit checks two more pages in rotation, so that damage does not gather unseen.
-- In a folder, each copy is a file that never writes over a block in use. Both files take their new pages before either commits, so a full disk changes neither. In a browser, one transaction writes both.
+- In a folder, each copy is a file that never writes over a block in use. Both files take their new pages before either commits, so a full disk changes neither. In a browser, one transaction writes both, [to two stores](bugs/2662-a-browsers-copies-shared-a-store.md).
 
 Both copies are on one disk, or in one browser's database, so this is no backup.
 
@@ -45,6 +45,13 @@ The log's note comes after the commit, and the operation succeeds even if the no
 
 On an idle machine, a bill and its receipt took 5.2, 5.1 and 4.8 ms at ed8c73ae, against 4.7, 4.5 and 4.6 ms with the second release, in alternating runs. On four busy cores they took 15 and 22 ms, against 12 and 15. An unsettled sale took 2.2 KB, against 2.1 KB.
 The marks add two syncs of the log to such a sale. On a busy machine it took 17.6, 12.8 and 13.1 ms with them, against 12.2, 13.2 and 13.3 ms at b16f41dc, and still 2.2 KB.
+With the marks, on an idle machine with ext4, three alternating runs of 3,000 sales gave the figures below. The benchmark's file was copied into the second release, which lacks it.
+
+| Commit | A sale, in ms | Stored for each, in bytes |
+|---|---|---|
+| d2daf9ed | 4.38, 4.75, 4.93 | 1,759, 1,755, 1,757 |
+| b2efe785 | 5.73, 6.36, 5.22 | 1,956, 1,918, 1,941 |
+
 A browser's table takes twice the room that it did. In one run of each, the store's contract took 8.6, 13.7 and 14.6 s in Chromium, Firefox and WebKit, against 6.9, 12.7 and 13.1 s with the second release. It took 11, 22 and 23 s until both copies of a page were read in one transaction.
 Making a copy again took 0.11 s for 10 MB, and 1.1 s for 100 MB.
 

@@ -8,10 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
@@ -83,17 +86,40 @@ func TestLong_PagesAreSecretAndLeaveNoPiecesAndShowDamage(t *testing.T) {
 	require.Empty(t, phone.FilesWith([]byte(secret)))
 }
 
+func TestLong_ALargeWriteThatDoesNotFitLeavesItsRoom(t *testing.T) {
+	if knownbug.Shown(t, 2665, "has used up the quota") {
+		return
+	}
+	origin, phone := bareSite(t, t.TempDir()), browsertest.NewBrowser(t)
+	page := phone.Open(origin)
+	page.Until("the page", `(origin) => location.origin === origin`, origin)
+	page.LimitDisk(origin, 500_000)
+	require.Equal(t, "QuotaExceededError", page.Eval(`async () => {
+		const pages = (await (await import("/common/database.js")).openDatabase("test", 2)).pages(new Uint8Array(32));
+		await pages.lock();
+		await pages.write(new Map([[0, new Uint8Array(1)]]));
+		return pages.write(new Map(Array.from({ length: 60 }, (_, number) => [number, new Uint8Array(16_000)]))).then(() => "saved", ({ name }) => name);
+	}`))
+	phone.Crash() // a running browser remembers for a while that there was room
+	page = phone.Open(origin)
+	page.Until("the page", `(origin) => location.origin === origin`, origin)
+	if used := fixture.Must(strconv.Atoi(page.Eval(`async () => (await indexedDB.databases(), String((await navigator.storage.estimate()).usage))`))); used > 500_000 {
+		t.Fatalf("a write that was refused has used up the quota: %d bytes", used)
+	}
+}
+
 // harmBothCopies changes a byte of one page in each copy of a wallet's table.
 const harmBothCopies = `async (number) => {
 	const done = (r) => new Promise((resolve, reject) => { r.onsuccess = r.oncomplete = () => resolve(r.result); r.onerror = reject; });
 	const { name } = (await indexedDB.databases()).find(({ version }) => version === 2);
-	const t = (await done(indexedDB.open(name))).transaction("pages", "readwrite", { durability: "strict" }), pages = t.objectStore("pages");
-	for (const key of [2 ** 50 + number, 2 ** 51 + number]) {
-		const page = await done(pages.get(key));
+	const t = (await done(indexedDB.open(name))).transaction(["pages", "records"], "readwrite", { durability: "strict" });
+	let count = 0;
+	for (const [store, key] of [["pages", 2 ** 50 + number], ["records", 2 ** 51 + number]]) {
+		const pages = t.objectStore(store), page = await done(pages.get(key));
 		page[20] ^= 1;
 		await done(pages.put(page, key));
+		count += await done(pages.count(IDBKeyRange.upperBound(Infinity)));
 	}
-	const count = await done(pages.count());
 	await done(t);
 	return count > 5 ? "harmed" : "the table has only one page";
 }`

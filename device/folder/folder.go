@@ -150,7 +150,7 @@ func (s *Storage) leftovers() error {
 	}
 	for _, pattern := range []string{TableName, TwinName, oldTableName, historyName + "/*/" + logName, shelfName + "/*/" + logName} {
 		if left, _ := fs.Glob(os.DirFS(s.dir), pattern); len(left) > 0 {
-			return protocol.Errorf(device.CorruptLog, "%s held a device whose log is gone; move the whole folder aside, and add a new device in the place of that one", s.dir)
+			return fmt.Errorf("%w (%s held a device whose log is gone; move the whole folder aside first)", device.ErrCorrupt, s.dir)
 		}
 	}
 	return nil
@@ -165,7 +165,7 @@ func (s *Storage) Append(record []byte) error {
 		return s.Replace(record)
 	}
 	end, framed := s.seen.length, frame(record)
-	next := newMarker(end + int64(len(framed)))
+	next := s.seen.next(end + int64(len(framed)))
 	s.seen = marker{}
 
 	f, err := s.disk.Open(logName)
@@ -189,7 +189,7 @@ func (s *Storage) Append(record []byte) error {
 
 // Replace implements device.Storage.
 func (s *Storage) Replace(record []byte) error {
-	log, next := encodeLog(record)
+	log, next := encodeLog(record, s.seen)
 	s.seen = marker{}
 
 	f, err := s.disk.Create(nextName)

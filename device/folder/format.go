@@ -32,6 +32,21 @@ type marker struct {
 
 func newMarker(length int64) marker { return marker{length, rand.Uint64() | 1} }
 
+// Each write raises the stamp by a little, so that the folder's trace can tell a log that has been put back.
+// The releases drew every stamp afresh, and so does a marker that is rebuilt. Such a stamp precedes a given one once in 2^32 times.
+const stampStep, stampSpan = 1 << 8, 1 << 32
+
+// next returns the marker of the following write.
+func (m marker) next(length int64) marker {
+	if m == (marker{}) {
+		return newMarker(length)
+	}
+	return marker{length, m.stamp + 1 + rand.Uint64N(stampStep)}
+}
+
+// precedes reports whether later writes to this marker's log have given a stamp. Stamps may wrap around.
+func (m marker) precedes(stamp uint64) bool { return stamp != m.stamp && stamp-m.stamp < stampSpan }
+
 func (m marker) encode() []byte {
 	b := binary.BigEndian.AppendUint64([]byte(magic), uint64(m.length))
 	b = binary.BigEndian.AppendUint64(b, m.stamp)
@@ -84,10 +99,10 @@ func unframe(b []byte) ([]byte, bool) {
 	return b[frameSize:end:end], true
 }
 
-// encodeLog returns a whole file with one record.
-func encodeLog(record []byte) ([]byte, marker) {
+// encodeLog returns a whole file with one record, to take the place of that with the last marker.
+func encodeLog(record []byte, last marker) ([]byte, marker) {
 	framed := frame(record)
-	m, header := newMarker(int64(len(framed))), make([]byte, headerSize)
+	m, header := last.next(int64(len(framed))), make([]byte, headerSize)
 	copy(header, m.encode())
 	return append(header, framed...), m
 }

@@ -77,7 +77,7 @@ func (s *Storage) copyTo(fresh *Storage, config device.Config, files []string) e
 		return s.notMoved(err)
 	}
 	return d.Leave(fresh, func(record []byte) error {
-		log, _ := encodeLog(record)
+		log, _ := encodeLog(record, marker{})
 		err := fresh.put(movedName, bytes.NewReader(log))
 		if err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 // Stamp implements device.Stamped, with the time at which a file was made. No copy has the same, and
 // neither a change of owner or mode nor a move within the file system alters it.
 // A backup that is written over the folder leaves that time as it is, so it gets a stamp that no file has.
-// That lasts until the next write, in which the device records that it is a copy.
+// That lasts at least until the next write, in which the device records that it is a copy.
 func (s *Storage) Stamp() int64 {
 	if s.overwritten() {
 		return -1

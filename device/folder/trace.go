@@ -7,6 +7,7 @@ import (
 
 // A trace is an empty file whose name holds a count and the stamp of a marker. It is renamed once a newer marker is durable.
 // A backup that is written over the folder brings back its own log and trace, but does not remove the later trace.
+// A log that is put back alone has a stamp which precedes the trace's.
 //
 // A trace never names a marker that a power cut could take away. So it needs no sync, and no rename that is lost, fails
 // or leaves both names can make the folder look overwritten.
@@ -40,7 +41,7 @@ func (s *Storage) traces() (latest, own trace, err error) {
 // overwritten reports whether the log is back at a marker that the folder had left behind.
 func (s *Storage) overwritten() bool {
 	latest, own, err := s.traces()
-	return err == nil && own.count != 0 && own.count < latest.count
+	return err == nil && (own.count != 0 && own.count < latest.count || s.seen.precedes(latest.stamp))
 }
 
 // leaveTrace ignores failures, since the records are safe without it. The next Unlock tries again.
@@ -49,7 +50,7 @@ func (s *Storage) leaveTrace() {
 		return
 	}
 	latest, own, err := s.traces()
-	if err != nil || own.count != 0 {
+	if err != nil || own.count != 0 || s.seen.precedes(latest.stamp) {
 		return
 	}
 	// With the time, the count goes on rising after a trace is deleted, so that putting that one back does no harm.

@@ -60,13 +60,34 @@ func TestOnlyABackupMakesAFolderLookOverwritten(t *testing.T) {
 }
 
 func TestAnOverwrittenDeviceStaysStoppedThroughAPowerCutAtAnyWrite(t *testing.T) {
+	staysStopped(t, maps.Copy)
+}
+
+func TestADeviceWhoseLogAloneIsPutBackStaysStoppedThroughAPowerCutAtAnyWrite(t *testing.T) {
+	staysStopped(t, func(folder, backup map[string]*inode) { folder[logName] = backup[logName] })
+}
+
+func TestALogThatIsPutBackStillShowsAfterTurnsThatWriteNothing(t *testing.T) {
+	for kept := 1; kept < len(script); kept++ {
+		d := newFakeDisk()
+		_, _, _ = play(d.open(), script[:kept])
+		backup := d.backup()
+		_, _, _ = play(d.open(), script[kept:])
+		d.names[logName] = backup[logName]
+		for range 2 {
+			require.True(t, d.looksOverwritten(), "with %d writes kept", kept)
+		}
+	}
+}
+
+func staysStopped(t *testing.T, restore func(folder, backup map[string]*inode)) {
 	for changes := range 20 {
 		for seed := range uint64(5) {
 			disk := newFakeDisk()
 			m, d := newMarket(t, disk.open())
 			backup, bill := disk.backup(), device.Bill{To: m.shop, Amount: 1}
 			fixture.Must(d.Pay(bill))
-			maps.Copy(disk.names, backup)
+			restore(disk.names, backup)
 			fixture.Must(0, disk.Sync())
 			disk.changesLeft = changes
 			_, err := d.Pay(bill)

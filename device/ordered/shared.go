@@ -33,6 +33,7 @@ func TwinIn(pages ListedPages) Successor {
 type shared struct{ Pages ListedPages }
 
 // copyRange is above every number of that release, and three such ranges fit a number in JavaScript.
+// The wallet's pages.js picks a page's object store by it.
 const copyRange = 1 << 50
 
 func firstOf(copy int) uint64 { return uint64(copy+1) * copyRange }

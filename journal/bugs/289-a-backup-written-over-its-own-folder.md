@@ -13,7 +13,7 @@ If the log's own trace is not the latest, the device stops as any copy does. A t
 
 **What it cannot notice.** These remain ways into [423](423-a-copy-cheats-offline-payees.md):
 
-- A restore that keeps `stamp` and leaves only one trace: a snapshot of the disk, `rsync --delete`, or putting back the log alone.
+- A restore that keeps `stamp` and leaves only one trace: a snapshot of the disk, or `rsync --delete`. Putting back the log alone was another, until [2660](2660-a-log-that-is-put-back-alone.md).
 - A restore where the trace lagged, in the backup or in the folder, since a kill, a power cut or a failed rename. The next command that opens the device brings it up to date.
 - Anything on a system other than Linux, as before.
 
@@ -25,4 +25,4 @@ If the log's own trace is not the latest, the device stops as any copy does. A t
 A false alarm would still follow if the trace were deleted, the clock were behind its count, and the deleted trace were then put back.
 The time of the stamp's last change was not used: a change of owner or mode would stop an honest device for good.
 
-**Tester.** On the real programs, no honest device was stopped by 600 commands from three processes at once (188 of them killed), 100 runs with an error or a kill aimed at a write, sync, rename or listing, a folder renamed under 240 commands, a disk with no room or no inodes, or a read-only one. The clock was not set: the trace's count was changed by hand to 1 and to nearly its largest value, which stopped nothing, and real power cuts were not tried. A backup put back with `cp -r`, `cp -a` or `tar` was stopped, and the folder's test fails with the fix taken out. The device still pays after the log alone is put back, as this page says, and also if a cleaner has deleted the empty trace just before the restore, which the page's list leaves out.
+**Tester.** On the real programs, no honest device was stopped by 600 commands from three processes at once (188 of them killed), 100 runs with an error or a kill aimed at a write, sync, rename or listing, a folder renamed under 240 commands, a disk with no room or no inodes, or a read-only one. The clock was not set: the trace's count was changed by hand to 1 and to nearly its largest value, which stopped nothing, and real power cuts were not tried. A backup put back with `cp -r`, `cp -a` or `tar` was stopped, and the folder's test fails with the fix taken out. The device then still paid after the log alone was put back, and it still does if a cleaner has deleted the empty trace just before the restore, which the page's list leaves out.

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -38,13 +39,21 @@ func (s *memoryStorage) restore() error {
 	return nil
 }
 
-// A folderStorage backs up only the log, so that a restored device cannot tell, as after an image of its disk.
+// A folderStorage backs up only the log.
 type folderStorage string
 
 func (s folderStorage) open() device.Home { return folder.Open(string(s)) }
 func (s folderStorage) log() string       { return filepath.Join(string(s), "log") }
 func (s folderStorage) backUp() error     { return copyFile(string(s)+".backup", s.log()) }
-func (s folderStorage) restore() error    { return copyFile(s.log(), string(s)+".backup") }
+
+// restore deletes the folder's trace of later writes, so that the device cannot tell, as after an image of its disk.
+func (s folderStorage) restore() error {
+	traces, err := fs.Glob(os.DirFS(string(s)), "written-*")
+	for _, name := range traces {
+		err = errors.Join(err, os.Remove(filepath.Join(string(s), name)))
+	}
+	return errors.Join(err, copyFile(s.log(), string(s)+".backup"))
+}
 
 // copyFile does nothing if there is no file to copy.
 func copyFile(to, from string) error {

@@ -81,6 +81,14 @@ func (l list) Lock() (records [][]byte, changed bool, err error) {
 	return records, true, nil
 }
 
+// Stamp implements device.Stamped. A browser cannot tell a copy of all its data, but only a log that is put back.
+func (l list) Stamp() int64 {
+	if l.handle.Get("wasPutBack").Bool() {
+		return -1
+	}
+	return 0
+}
+
 func (l list) Append(record []byte) error {
 	return l.write("append", record)
 }

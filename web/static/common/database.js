@@ -3,11 +3,14 @@
 // Records are numbered for ever upward, and a list's head says which numbers it holds. So a tab
 // can tell from the head alone whether another tab has written, and a missing record shows.
 // A list with a key encrypts each record, bound to its place.
+//
+// Each write to the device's log also leaves a trace in the store of pages: the number of the next record. A log that is behind that has been put back.
 
 import { Connection, result } from "./connection.js";
 import { joined, Pages } from "./pages.js";
 
 const emptyHead = { first: 0, next: 0 };
+const deviceLog = "device";
 
 /** Chromium fails like this when a large record's file is gone or cut short. The record then counts as missing. */
 const noneIfLost = (error) => (error.name === "NotReadableError" || error.message.includes("large IndexedDB value") ? [] : Promise.reject(error));
@@ -79,6 +82,8 @@ class List {
   #head; // as this handle last saw it
   #seenIn; // the connection on which it did; by the next, the database may be another wallet's
   #release;
+  /** Whether the list was behind its trace when it was last read. */
+  wasPutBack = false;
 
   constructor(database, name, key) {
     this.#database = database;
@@ -116,7 +121,9 @@ class List {
     this.#seenIn = transaction.db;
     const head = await this.#readHead(transaction);
     if (this.#head && head.next === this.#head.next) return null;
+    this.wasPutBack = this.#name === deviceLog && (await result(transaction.objectStore("pages").get(deviceLog))) > head.next;
     let records = await result(transaction.objectStore("records").getAll(this.#below(Infinity))).catch(noneIfLost);
+    if (head === emptyHead && (this.wasPutBack || records.length)) return { records: [], expected: records.length || 1 }; // it must not pass for a new list
     if (this.#key) records = (await Promise.all(joinPieces(records).map((record, i) => this.#decrypt(record, head.first + i)))).filter(Boolean);
     const expected = head.next - head.first;
     if (records.length === expected) this.#head = head;
@@ -134,6 +141,7 @@ class List {
       pieces.forEach((piece, i) => records.add(piece, [this.#name, next, i]));
       records.delete(this.#below(first));
       transaction.objectStore("heads").put(head, this.#name);
+      if (this.#name === deviceLog) transaction.objectStore("pages").put(head.next, deviceLog);
     });
     this.#head = head;
   }

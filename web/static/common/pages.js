@@ -11,6 +11,16 @@ const damaged = new Uint8Array(); // which is no page
 
 const keyOf = (number, piece) => (piece ? [number, piece] : number);
 
+/** The second copy, which has the numbers from here on, lies beside the log. So the store of pages can be lost or put back with no harm. */
+const secondCopy = 2 ** 51;
+const everyNumber = () => IDBKeyRange.upperBound(Infinity);
+
+/**
+ * @param {IDBTransaction} transaction
+ * @param {number} number of a page
+ */
+const storeOf = (transaction, number) => transaction.objectStore(number < secondCopy ? "pages" : "records");
+
 const cipher = (iv, number) => ({ name: "AES-GCM", iv, additionalData: new TextEncoder().encode(`page ${number}`) });
 
 /** @param {Uint8Array[]} parts */
@@ -76,8 +86,8 @@ export class Pages {
 
   /** @returns {Promise<number[]>} of all the pages */
   async numbers() {
-    const keys = await this.#database.read((transaction) => result(transaction.objectStore("pages").getAllKeys()));
-    return keys.filter((key) => typeof key === "number");
+    const keys = await this.#database.read((transaction) => Promise.all([0, secondCopy].map((first) => result(storeOf(transaction, first).getAllKeys(everyNumber())))));
+    return keys.flat();
   }
 
   /** @param {Map<number, Uint8Array<ArrayBuffer> | null>} pages always page 0 among them; null deletes one */
@@ -85,8 +95,8 @@ export class Pages {
     const stored = new Map(await Promise.all([...pages].map(async ([number, page]) => /** @type {const} */ ([number, page ? await this.#encrypt(page, number) : []]))));
     const isAsItWas = async (transaction) => same(await readHead(transaction), this.#head.stored);
     await this.#database.write(isAsItWas, (transaction) => {
-      const store = transaction.objectStore("pages");
       for (const [number, pieces] of stored) {
+        const store = storeOf(transaction, number);
         pieces.forEach((piece, i) => store.put(piece, keyOf(number, i)));
         for (let i = pieces.length; i < (this.#pieces.get(number) ?? 1); i++) store.delete(keyOf(number, i));
         if (!pieces.length) store.delete(IDBKeyRange.bound([number, 1], [number, Infinity])); // it may never have been read
@@ -123,12 +133,12 @@ const same = (a, b) => (a && b ? indexedDB.cmp(a, b) === 0 : a === b);
  */
 async function readPieces(transaction, number) {
   const pieces = [];
-  do pieces.push((await result(transaction.objectStore("pages").get(keyOf(number, pieces.length)))) ?? damaged);
+  do pieces.push((await result(storeOf(transaction, number).get(keyOf(number, pieces.length)))) ?? damaged);
   while (pieces.at(-1).length === pieceBytes);
   return pieces;
 }
 
 async function readHead(transaction) {
-  const store = transaction.objectStore("pages");
-  return (await result(store.get(0))) ?? ((await result(store.count())) ? damaged : undefined);
+  const store = storeOf(transaction, 0);
+  return (await result(store.get(0))) ?? ((await result(store.count(everyNumber()))) ? damaged : undefined);
 }

@@ -13,7 +13,8 @@ const refusals = {
   lost: ["lost"],
   receiveOnly: ["receive_only"],
   copy: ["restored_copy"],
-  records: ["stranded", "barred", "rolled_back", "ahead", "corrupt_log"],
+  records: ["stranded", "barred", "rolled_back", "ahead"],
+  damaged: ["corrupt_log"],
   outdated: ["newer_version"],
 
   badAmount: ["bad_amount"],

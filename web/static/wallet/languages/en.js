@@ -555,6 +555,7 @@ export default {
     lost: "This device was reported lost, so it has stopped paying. Remove it in Settings, then add it again.",
     copy: "This wallet was copied or restored from a backup, so it has stopped paying. Remove it in Settings, then add it again.",
     records: (code) => `This device's records and the cooperative's do not agree. Do not erase the wallet. Show a steward this word: ${code}.`,
+    damaged: (code) => `This wallet's records are damaged. It cannot use its unconfirmed payments and receipts, its bills or its standing orders. Confirmed payments are not affected. Show a steward this word: ${code}.`,
     outdated: "The cooperative uses a newer version of this wallet. Open the wallet with signal to update it, and do not erase it. Nothing is lost, so nothing needs paying twice.",
     owed: (amount) => `People you paid are still waiting for ${amount}. Do not pay them again: lower the money on your devices by that much, or ask a steward.`,
     tiedUp: (amount) => `${amount} is tied up on a device that is lost or away.`,

@@ -555,6 +555,7 @@ export default {
     copy: "Esta cartera es una copia o viene de una copia de seguridad, y ha dejado de pagar. Quítala en Ajustes y vuelve a añadirla.",
     outdated: "La cooperativa usa una versión más nueva de esta cartera. Ábrela con señal para actualizarla, y no la borres. No se ha perdido nada, así que no hay que pagar nada dos veces.",
     records: (code) => `Los registros de este dispositivo y los de la cooperativa no coinciden. No borres la cartera. Enseña esta palabra a un gestor: ${code}.`,
+    damaged: (code) => `Los registros de esta cartera están dañados. No puede usar sus pagos y recibos sin confirmar, sus facturas ni sus pagos periódicos. Los pagos confirmados no se ven afectados. Enseña esta palabra a un gestor: ${code}.`,
     owed: (amount) => `Las personas a las que pagaste siguen esperando ${amount}. No les pagues otra vez: baja en esa cantidad el dinero de tus dispositivos, o habla con un gestor.`,
     tiedUp: (amount) => `Hay ${amount} retenidos en un dispositivo perdido o ausente.`,
     notKept: "La cartera todavía no se abre sin señal. Déjala abierta donde haya señal, hasta que desaparezca este mensaje.",
