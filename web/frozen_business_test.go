@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -130,7 +131,7 @@ const restoreStores = `async (dump) => {
 const harmACopy = `async (harm) => {
 	const done = (r) => new Promise((resolve, reject) => { r.onsuccess = r.oncomplete = () => resolve(r.result); r.onerror = reject; });
 	const { name } = (await indexedDB.databases()).find(({ version }) => version === 2), [how, copy] = harm.split(" ");
-	const t = (await done(indexedDB.open(name))).transaction("pages", "readwrite", { durability: "strict" }), pages = t.objectStore("pages");
+	const t = (await done(indexedDB.open(name))).transaction(["pages", "records"], "readwrite", { durability: "strict" }), pages = t.objectStore(copy === "1" ? "pages" : "records");
 	const numbers = await done(pages.getAllKeys()), inRange = (n) => numbers.filter((number) => number && Math.floor(number / 2 ** 50) === n);
 	for (const number of inRange(Number(copy))) {
 		const page = await done(pages.get(number));
@@ -179,4 +180,47 @@ func TestLong_FrozenWalletOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
 		return (await import("/wallet/state.js")).state.unconfirmed === 0;
 	}`)
 	require.Equal(t, "-6.20 76.00", fmt.Sprint(l.Account(frozenMill).Balance, " ", l.Account(frozenLandlord).Balance))
+}
+
+func TestLong_FrozenWalletOfVersion2OutlastsAFullDiskAndAKillInAndAfterEachWrite(t *testing.T) {
+	t.Parallel()
+	var mill struct{ Shown map[string]object }
+	readFrozen(t, businessData+"mill", &mill)
+	delete(mill.Shown["view"], "expires") // it moves with the clock
+	phone, site := browsertest.NewBrowser(t), replayLedger(t, businessData+"ledger", 2).serve(t)
+	phone.Open(site.Origin+"/icon.svg").Until("the old records", restoreStores, millDatabases(t))
+	restart := func() (bystander *browsertest.Page) {
+		phone.Crash()
+		bystander = phone.Open(site.Origin + "/icon.svg")
+		bystander.Until("a page of the wallet's origin", `() => location.pathname === "/icon.svg"`)
+		return bystander
+	}
+	restart().FillDisk(site.Origin)
+	phone.Open(site.Origin).See("needs some room", "Nothing is lost")
+
+	kills := 0
+	for ; ; kills++ {
+		bystander := restart() // It holds the wallet up until the fault is in place.
+		bystander.Eval(`async () => {
+			const { name } = (await indexedDB.databases()).find(({ version }) => version === 2);
+			await new Promise((held) => navigator.locks.request(name + "/device", () => new Promise((release) => ((window.release = release), held()))));
+		}`)
+		page := phone.Open(site.Origin)
+		page.Until("the wallet to wait", `async () => (await navigator.locks?.query())?.pending.length`)
+		page.InWorker(stuckAt(0, kills%2 == 1))
+		bystander.Eval(`() => release()`)
+		page.Until("a write, or the wallet", `async () => document.body.innerText.includes("Get paid") || (`+isStuck+`)()`)
+		if strings.Contains(page.Text(), "Get paid") {
+			break
+		}
+		require.Less(t, kills, 40, "the upgrade does not go on from where it was killed")
+	}
+	require.GreaterOrEqual(t, kills, 2*5, "its standing orders, the table's number, the table, the log, and deleting the old pages")
+	restart()
+	page := phone.Open(site.Origin)
+	page.See("Mill", "Get paid")
+	for said, method := range map[string]string{"view": "view", "bills": "unpaidBills", "found": "search"} {
+		answer := page.Eval(`async (method) => JSON.stringify(await (await import("/common/core.js")).call(method, method === "search" ? { limit: 9999 } : {}))`, method)
+		wantAllOf(t, mill.Shown[said], json.RawMessage(answer))
+	}
 }

@@ -314,11 +314,31 @@ func TestLong_EachBrowserUpgradesItsFrozenWalletAndSyncsIt(t *testing.T) {
 func TestLong_AFrozenWalletOutlastsAFullDiskAndAKilledUpgradeAndShutsOutOldTabs(t *testing.T) {
 	t.Parallel()
 	for commits := 1; commits <= 4; commits++ { // each on its own wallet, since an upgrade goes on from where it was killed
-		t.Run(fmt.Sprint("killed after ", commits), func(t *testing.T) { upgradeAfterAFullDiskAndAKill(t, commits) })
+		t.Run(fmt.Sprint("killed after ", commits), func(t *testing.T) { upgradeAfterAFullDiskAndKills(t, stuckAt(commits, true)) })
 	}
+	t.Run("killed four times", func(t *testing.T) { // The upgrade has at least two writes left: the table, and then the log.
+		upgradeAfterAFullDiskAndKills(t, stuckAt(1, false), stuckAt(1, true), stuckAt(1, false), stuckAt(1, true))
+	})
 }
 
-func upgradeAfterAFullDiskAndAKill(t *testing.T, commits int) {
+// stuckAt has a worker make some writes, and never hear of the next. That one commits, or stays open.
+func stuckAt(writes int, commits bool) string {
+	return fmt.Sprintf(`{
+		const { transaction } = IDBDatabase.prototype, stuck = () => navigator.locks.request("stuck", () => new Promise(() => {}));
+		let left = %d;
+		IDBDatabase.prototype.transaction = function (stores, mode, ...rest) {
+			const t = transaction.call(this, stores, mode, ...rest), ask = (then) => (t.objectStore("heads").count().onsuccess = then), spin = () => ask(spin);
+			if (!mode || left--) return t;
+			if (%t) t.addEventListener("complete", (event) => (event.stopImmediatePropagation(), stuck()));
+			else ask(() => ask(() => (spin(), stuck()))); // the second request follows the write's own
+			return t;
+		};
+	}`, writes, commits)
+}
+
+const isStuck = `async () => (await navigator.locks.query()).held.some(({ name }) => name === "stuck")`
+
+func upgradeAfterAFullDiskAndKills(t *testing.T, kills ...string) {
 	var f frozenWallet
 	readFrozen(t, "stall", &f)
 	phone, site := browsertest.NewBrowser(t), replayFrozen(t).serve(t)
@@ -342,19 +362,13 @@ func upgradeAfterAFullDiskAndAKill(t *testing.T, commits int) {
 	page.See("needs some room", "Nothing is lost")
 	page.Inspect("no-room-to-upgrade")
 
-	phone.Crash()
-	page = unlock(fmt.Sprintf(`{
-			const { transaction } = IDBDatabase.prototype;
-			let left = %d;
-			IDBDatabase.prototype.transaction = function (stores, mode, ...rest) {
-				const t = transaction.call(this, stores, mode, ...rest);
-				if (mode && !left--) t.addEventListener("complete", (event) => (event.stopImmediatePropagation(), navigator.locks.request("stuck", () => new Promise(() => {}))));
-				return t;
-			};
-		}`, commits))
-	page.See("is rearranging your payments")
-	page.Until("its progress", `() => document.querySelector(".held-up progress[value]")`)
-	page.Until("the upgrade to stop", `async () => (await navigator.locks.query()).held.some(({ name }) => name === "stuck")`)
+	for _, kill := range kills {
+		phone.Crash()
+		page = unlock(kill)
+		page.See("is rearranging your payments")
+		page.Until("its progress", `() => document.querySelector(".held-up progress[value]")`)
+		page.Until("the upgrade to stop", isStuck)
+	}
 	phone.Crash()
 	page = unlock("")
 	page.See("1,972.70")
