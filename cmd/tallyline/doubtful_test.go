@@ -69,7 +69,7 @@ func TestAMemberWhoOnlySoundsLikeATotalIsRead(t *testing.T) {
 }
 
 func TestAPlainFileOfWagesIsRead(t *testing.T) {
-	for _, text := range append(filled("account,Amount (%s)\n@A,380", "tally|US dollars|Ferrowmere tallies|to be paid"),
+	for _, text := range append(filled("account,Amount (%s)\n@A,380", "tally|US dollars|Ferrowmere tallies|to be paid|two weeks|hours x rate|kwacha"),
 		"account,amount,hours\n@A,380.25,39\n@B,400,40\n@C,356.75,37", "Payroll - Thousand Oaks Farm\naccount,amount\n@A,380") {
 		assert.NoError(t, readTyped(t, "batch", text), text)
 	}
@@ -79,7 +79,7 @@ func TestEveryFileThatVersionTwoReadRightlyIsRead(t *testing.T) {
 	if knownbug.Shown(t, 2543, "is refused") {
 		return
 	}
-	for _, text := range []string{"account,amount,ref\n@A,380,10 loaves\n@B,40,milk", "account,Amount (two weeks)\n@A,380"} {
+	for _, text := range []string{"account,amount,ref\n@A,380,10 eggs\n@B,40,milk", "account,Amount (acorns)\n@A,380"} {
 		if readTyped(t, "batch", text) != nil {
 			t.Errorf("%q is refused", text)
 		}
@@ -87,9 +87,6 @@ func TestEveryFileThatVersionTwoReadRightlyIsRead(t *testing.T) {
 }
 
 func TestNoTypedFileIsReadOtherwiseThanItWasMeant(t *testing.T) {
-	if knownbug.Shown(t, 2545, "is read") {
-		return
-	}
 	for _, text := range filled("account,amount,ref\n%s", "@A,125,432\n@B,231,874\n@C,118,500|@A,380.00,wages\n@B,412,50 repairs") {
 		if readTyped(t, "batch", text) == nil {
 			t.Errorf("%q is read", text)

@@ -25,9 +25,9 @@ type LimitChanges []LimitChange
 
 // ParseLimits reads a table with the columns account and limit.
 func ParseLimits(file []byte) (rows LimitChanges, err error) {
-	columns := []table.Column{accountColumn, limitColumn, {Name: "balance", Expects: table.AnyNumbers}} // A report's CSV has amounts on both sides of the limit.
+	columns := []table.Column{accountColumn, limitColumn, {Name: "balance", Sums: true}} // A report's CSV has amounts on both sides of the limit.
 	for _, report := range protocol.ReportSpecs {
-		columns = append(columns, table.Column{Name: strings.ToLower(report.Amount), Expects: table.AnyNumbers})
+		columns = append(columns, table.Column{Name: strings.ToLower(report.Amount), Sums: true})
 	}
 	source, err := table.Open(file, columns...)
 	if err != nil {

@@ -15,9 +15,9 @@ import (
 // The columns of a file of members, and of a file of limits.
 var (
 	nameColumn    = table.Column{Name: "name", Also: []string{"member name", "full name", "account name", "nombre"}, Needed: true}
-	limitColumn   = table.Column{Name: "limit", Also: []string{"credit limit", "limite", "limite de credito"}, Needed: true, Amount: true, Expects: table.WholeNumbers}
-	balanceColumn = table.Column{Name: "balance", Also: []string{"opening balance", "closing balance", "current balance", "account balance", "bal", "saldo", "solde"}, Amount: true, Signed: true, Expects: table.AnyNumbers} // a stray one shows in their sum
-	numberColumn  = table.Column{Name: "member no", Also: []string{"memberno", "member number", "member id", "membership no", "membership number", "old number", "numero de socio"}, Expects: table.WholeNumbers}
+	limitColumn   = table.Column{Name: "limit", Also: []string{"credit limit", "limite", "limite de credito"}, Needed: true, Amount: true, Round: true}
+	balanceColumn = table.Column{Name: "balance", Also: []string{"opening balance", "closing balance", "current balance", "account balance", "bal", "saldo", "solde"}, Amount: true, Signed: true}
+	numberColumn  = table.Column{Name: "member no", Also: []string{"memberno", "member number", "member id", "membership no", "membership number", "old number", "numero de socio"}}
 	accountColumn = table.Column{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true, Account: true}
 )
 

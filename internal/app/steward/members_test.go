@@ -84,18 +84,16 @@ func TestASubtotalOpensNoAccountWhereverItStands(t *testing.T) {
 
 func TestAFooterOrAStaleSubtotalOpensNoAccount(t *testing.T) {
 	const two = "name;limit\nElm;100\nOak;200\n"
-	wantLists(t, map[string]string{
-		two + "Total North;350\nAsh;500": "line 4",
-		two + "Total North East;250":     "line 4",
-		two + "Sum;350":                  "line 4",
-		two + "Count:;2":                 "line 4",
-		two + "Number of members;2":      "line 4",
-		two + "2 members;300":            "line 4",
+	lists := map[string]string{
 		two + "Carried forward;300\nBrought forward;300\nAsh;50":                          "and so does line 5",
 		two + "Count Basie;350":                                                           "",
 		"member no;name;limit\n1;Elm;100\n2;Total Gas;350":                                "",
 		"name;limit;note\nElm;500;\nOak;500;\nAsh;1000;farms together with Oak\nYew;500;": "",
-	})
+	}
+	for _, footer := range []string{"Total North;350\nAsh;500", "Total North East;250", "Sum;350", "Suma general;350", "Soma geral;350", "Count:;2", "Number of members;2", "2 members;300"} {
+		lists[two+footer] = "line 4"
+	}
+	wantLists(t, lists)
 }
 
 func TestARowThatIsWordedAsASubtotalOpensNoAccountWhateverItsSum(t *testing.T) {
@@ -110,6 +108,17 @@ func TestARowThatIsWordedAsASubtotalOpensNoAccountWhateverItsSum(t *testing.T) {
 		"name;limit;area\nElm;5;Hill\nOak;5;Hill\nTotal Hill;5;Hill": "line 4",
 		"member no;name;limit\n1;Elm;5\n2;Total North;5":             "line 3",
 	})
+}
+
+func TestEqualSubtotalsDoNotVouchForEachOther(t *testing.T) {
+	group, lists := strings.Repeat("Elm,500\n", 4), map[string]string{}
+	for _, labels := range []string{"North district|South district|East district", "Page 1|Page 2|Page 3", "Total Hill|Total Dale|Total Quay", "Hill|Dale|Quay"} {
+		list := "name,limit\n" + group + strings.ReplaceAll(labels, "|", ",2000\n"+group) + ",2000\n"
+		if lists[list] = "and so does line 16"; labels != "Hill|Dale|Quay" {
+			lists[list+"Oak,70"] = "and so does line 16"
+		}
+	}
+	wantLists(t, lists)
 }
 
 func TestLimitsThatAddUpByChanceAreNotTakenForATotal(t *testing.T) {
@@ -132,7 +141,8 @@ func TestALimitThatACommaCutIsSeenWhereItsRowIsUnlikeTheOthers(t *testing.T) {
 		head + "Elm,9000,499\nOak,12,500":         cut,
 		head + "Elm,100,49\nOak,250,50":           "",
 		head + "Elm,133,49\nOak,212,50":           "",
-		head + "Elm,500,17\nOak,250,":             "",
+		head + "Elm,500,17\nOak,250,":             cut,
+		head + "Elm,500,17\nOak,250,\nAsh,100,4":  "",
 	})
 }
 

@@ -30,7 +30,7 @@ var (
 		"foods food bakery cafe catering shop store market hardware tools plumbing electrical electric construction building roofing garden landscaping " +
 		"transport logistics security control design print media recall eclipse wine limpieza servicios taller belleza salud ferreteria tienda")
 	// footer matches the whole name of a row that sums a list up without the word total.
-	footer = regexp.MustCompile(`^(sum|count|average|((number|no|count) of|\d+) (members|accounts|rows|records)|(balance )?(carried|brought) (forward|over))$`)
+	footer = regexp.MustCompile(`^(sum|s[uo]ma (general|geral|de todos)|count|average|((number|no|count) of|\d+) (members|accounts|rows|records)|(balance )?(carried|brought) (forward|over))$`)
 )
 
 // refuseTotals finds the rows that add up those above or below them. It names them together, since one that is left
@@ -39,7 +39,11 @@ func refuseTotals(members []protocol.Opening, rows []table.Row) error {
 	list := make([]listed, len(rows))
 	holders, blanks := map[protocol.Amount]int{}, make([]int, len(rows[0].Cells))
 	for i, row := range rows {
-		holders[members[i].Limit]++
+		if list[i] = (listed{Opening: &members[i], Row: row, words: protocol.Words(members[i].Name)}); list[i].isWordedAsTotal() {
+			list[i].holders = 1
+		} else {
+			holders[members[i].Limit]++
+		}
 		for at, cell := range row.Cells {
 			if cell == "" {
 				blanks[at]++
@@ -47,7 +51,7 @@ func refuseTotals(members []protocol.Opening, rows []table.Row) error {
 		}
 	}
 	for i, row := range rows {
-		list[i] = listed{Opening: &members[i], Row: row, words: protocol.Words(members[i].Name), holders: holders[members[i].Limit]}
+		list[i].holders += holders[members[i].Limit]
 		for at, cell := range row.Cells {
 			list[i].lacking = list[i].lacking || cell == "" && blanks[at] == 1
 		}
@@ -73,7 +77,7 @@ type listed struct {
 	*protocol.Opening
 	table.Row
 	words   []string // of the name
-	holders int      // how many rows have its limit
+	holders int      // how many rows have its limit, leaving out any others that are worded as totals
 	lacking bool     // it has an empty cell where every other row has something
 }
 
@@ -134,6 +138,10 @@ func (row listed) ownWords() []string {
 
 func (row listed) isCalled(words []string) bool {
 	return slices.ContainsFunc(row.words, func(word string) bool { return slices.Contains(words, word) })
+}
+
+func (row listed) isWordedAsTotal() bool {
+	return row.isCalled(totalHints) || row.isCalled(groupWords) && len(row.ownWords()) == 0
 }
 
 // isNamedTotal reports whether a name alone shows a total, though its sum be out of date, or of one row.
@@ -199,15 +207,16 @@ func (row listed) standsOut(previous listed, section tally, ends bool) bool {
 // subtotalsThroughout returns the last row of each group, if the whole list is several groups that each end in their sum.
 func subtotalsThroughout(list []listed) (totals []listed) {
 	var group tally
-	var all protocol.Amount
+	var all, largest protocol.Amount // the second is of one member
 	for i, row := range list {
 		if group.terms >= 2 && row.Limit == group.limit || i == len(list)-1 && group.terms == 0 && len(totals) >= 2 && row.Limit == all {
 			totals, all, group = append(totals, row), all+row.Limit, tally{}
 		} else if row.Limit > 0 {
-			group.limit, group.terms = group.limit+row.Limit, group.terms+1
+			group.limit, group.terms, largest = group.limit+row.Limit, group.terms+1, max(largest, row.Limit)
 		}
 	}
-	if len(totals) < 2 || group.terms > 0 || !slices.ContainsFunc(totals, listed.hasOddLimit) && slices.ContainsFunc(totals, func(row listed) bool { return row.holders > 1 || row.isEnrolled() }) {
+	mayBeMember := func(row listed) bool { return row.holders > 1 && row.Limit <= 2*largest || row.isEnrolled() }
+	if len(totals) < 2 || group.terms > 0 || !slices.ContainsFunc(totals, listed.hasOddLimit) && slices.ContainsFunc(totals, mayBeMember) {
 		return nil
 	}
 	return totals

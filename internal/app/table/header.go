@@ -15,11 +15,11 @@ type Column struct {
 	Needed  bool
 	Amount  bool // its cells are amounts
 	Signed  bool // they may be below zero
+	Round   bool // they are mostly multiples of 5, as limits are
+	Sums    bool // its cells are amounts, but are not read
 	Account bool // its cells are account numbers
 	// Results are headings for an amount that is worked out from this one, less Name and "to". A later column with one is its rival.
 	Results []string
-	// Expects says which numbers are believed here, though they could be the end of an amount in the cell before.
-	Expects Numbers
 }
 
 // A header is a line, read as headings.
@@ -89,6 +89,11 @@ func nameIn(heading string) string {
 // HasWord reports whether a text has any of some words, whatever its case and accents.
 func HasWord(text string, words ...string) bool {
 	return slices.ContainsFunc(protocol.Words(text), func(word string) bool { return slices.Contains(words, word) })
+}
+
+func startsWith(text string, words []string) bool {
+	all := protocol.Words(text)
+	return len(all) > 0 && slices.Contains(words, all[0])
 }
 
 // missing names the needed columns that the header lacks.

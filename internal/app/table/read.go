@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -34,8 +35,9 @@ func Text(file []byte) string {
 type Table struct {
 	header
 	columns  []Column
-	body     string // the text after the headings
-	above    int    // how many lines come before body
+	body     string           // the text after the headings
+	above    int              // how many lines come before body
+	numbers  []*regexp.Regexp // what each heading says of its column
 	surveyed *survey
 }
 
@@ -73,6 +75,9 @@ func Open(file []byte, columns ...Column) (*Table, error) {
 		if len(h.missing(columns)) == 0 {
 			start := len(text) - len(rest)
 			t := &Table{header: h, columns: columns, body: rest[h.size:], above: strings.Count(text[:start+h.size], "\n")}
+			for at := range h.Headings {
+				t.numbers = append(t.numbers, t.numbersUnder(at))
+			}
 			if h.twice != "" {
 				return nil, Refuse(line, "two columns are called %s; rename one", h.twice)
 			}
@@ -149,7 +154,7 @@ func (t *Table) Each(take func(Row) error) error {
 			gap = true
 			continue
 		}
-		found, err = true, t.checkPlaces(r.cells, r.quoted)
+		found, err = true, t.checkPlaces(r)
 		for i := 0; err == nil && i < len(checks); i++ {
 			err = checks[i](r.cells)
 		}

@@ -66,7 +66,7 @@ func (t *Table) rivalChecks() (checks []rowCheck) {
 				sum += read
 				if rival, err := protocol.ParseSignedAmount(figure); figure == "" || figure == cells[own] || err == nil && (rival == read || rival == sum && nameIn(t.Headings[other]) == "total") {
 					return nil
-				} else if mayBeTick && (t.survey().holdsYears(other) || t.survey().holdsTicks(other)) {
+				} else if mayBeTick && (t.survey().columns[other].isWithin(figure, 0, 1) || t.survey().columns[other].isWithin(figure, 2010, 2049)) { // ticks, or years
 					return nil
 				}
 				return fmt.Errorf("the %s could be %.40q under %.40q, or %.40q under %.40q; call the right column %[1]q, and remove the other",

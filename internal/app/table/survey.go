@@ -1,7 +1,7 @@
 package table
 
 import (
-	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,193 +9,181 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A survey says what the columns of a whole table hold, so that a doubtful row can be compared with the others.
-type survey struct {
-	rows    int
-	widths  map[int]int // how many rows have each number of cells
-	columns []contents
+// This file tells which numbers a column holds.
+
+var (
+	sums = regexp.MustCompile(`^\D*(0(\D|$)|[1-9])`)
+	// knownNumbers are the words by which a heading says that its column holds numbers, and how those look. The first that fits counts.
+	knownNumbers = []struct {
+		words []string
+		form  *regexp.Regexp
+	}{
+		{sumWords, sums},
+		{timeWords, regexp.MustCompile(`^(0|[1-9]\d{0,2}|\d\d?[.,]\d\d?|1\d\d[.,]\d5?)$`)},
+		{measureWords, regexp.MustCompile(`^(0|[1-9]\d*|\d\d?\.\d+|\d+,[\d.]+)$`)},
+		{protocol.Words("phone tel telephone mobile zip postcode year teléfono telefon"), regexp.MustCompile(`^\d[\d ]{3,}$`)},
+		{protocol.Words("invoice order factura rechnung facture"), regexp.MustCompile(`^\d{3,}$`)},
+		{protocol.Words("week wk month period semana woche semaine"), regexp.MustCompile(`^([0-4]?\d|5[0-3])$`)},
+		{codeWords, regexp.MustCompile(`^\d+[A-Z]?$`)},
+		{protocol.Words("approved active new paid"), regexp.MustCompile(`^[01]$`)},
+	}
+)
+
+// numbersUnder returns the form of the numbers that a heading names, or nil.
+func (t *Table) numbersUnder(at int) *regexp.Regexp {
+	heading := strings.NewReplacer("#", " no ", "№", " no ").Replace(t.Headings[at])
+	if t.columnAt(at).Sums {
+		return sums
+	} else if HasWord(heading, noteWords...) && !HasWord(heading, "no", "number") {
+		return nil
+	}
+	for _, known := range knownNumbers {
+		if HasWord(heading, known.words...) {
+			return known.form
+		}
+	}
+	return nil
 }
 
-// contents are what one column holds.
-type contents struct {
-	holds    Numbers // by its heading
-	isAmount bool    // it is read as amounts
-	// These are of every row, of those that can be read in only one way, and of those whose other reading is unlikely.
-	all, sure, likely shapes
-	texts             map[string]bool // its cells, if it follows an amount
-
-	// These count its cells.
-	numbers, ones, zeros, years int
-	zeroLed                     int // like 007
-	steps, last                 int // one more than the last number above them
-
-	// These are only for amounts.
-	decimalCommas, decimalPoints int  // how many have two decimals after each mark
-	odd, oddBeforeCents          int  // how many are no multiple of 5, and how many of those stand before what could be their decimals
-	padded                       bool // one has a last decimal of 0, so they are written to a fixed length
-	pointed                      bool // one has a decimal point
-	magnitudes                   float64
+// holds reports whether the file shows that a column has numbers such as the one with which a cell begins.
+func (t *Table) holds(cells []string, at int) bool {
+	if t.columnAt(at).Amount {
+		return true
+	}
+	s, column := t.shapeAt(cells, at), t.survey().columns[at]
+	isNamed := s.kind == dated || s.kind != worded && t.numbers[at] != nil && t.numbers[at].MatchString(cells[at])
+	alike := column.lengths[s.digits-1] + column.lengths[s.digits] + column.lengths[s.digits+1]
+	return isNamed && (s.digits > 3 || alike >= min(2, t.survey().rows)) || s.kind == whole && column.numbersRows || column.certain[s.class()]
 }
 
 // A shape is how a cell that begins with a number looks.
 type shape struct {
-	kind   kind
-	digits int // before any other sign
+	kind    kind
+	digits  int // before any other sign
+	zeroLed bool
 }
 
 type kind int
 
 const (
-	whole kind = iota
-	fractional
-	worded
+	whole    kind = iota // 117
+	numeric              // 117.5, 555 0142 or 12B
+	labelled             // 40 hours, 3rd, 8 Jan or an address: its words make sense only with the number
+	dated                // 8 Jan wages
+	worded               // 12 eggs
 )
 
-// shapes counts the cells of each shape.
-type shapes map[shape]int
+// class is the same for numbers that could be decimals, for those that could be thousands, and for all longer ones.
+func (s shape) class() shape { return shape{s.kind, min(max(s.digits, 2), 4), s.zeroLed} }
 
-// like counts the cells of the same kind, and about the same length.
-func (all shapes) like(s shape) int {
-	return all[shape{s.kind, s.digits - 1}] + all[s] + all[shape{s.kind, s.digits + 1}]
-}
+var (
+	code = regexp.MustCompile(`^[\d ]*\d[A-Z]?$`)
+	// label matches a number with an ordinal's ending or a short measure. A capital might be somebody's initial.
+	label = regexp.MustCompile(`^\d+((st|nd|rd|th)\b| ?(%|[gh]\b|x[ \d]))`)
+)
 
-func shapeOf(cell string) shape {
-	cell = strings.TrimPrefix(cell, "-")
-	switch digits := leadingDigits(cell); {
-	case digits == 0, digits == len(cell):
-		return shape{whole, digits}
-	case figureIn(cell) != "":
-		return shape{fractional, digits}
-	default:
-		return shape{worded, digits}
+func (t *Table) shapeAt(cells []string, at int) shape {
+	cell := strings.TrimPrefix(cells[at], "-")
+	s := shape{kind: worded, digits: leadingDigits(cell)}
+	s.zeroLed = s.digits > 1 && cell[0] == '0'
+	switch words := cell[s.digits:]; {
+	case words == "":
+		s.kind = whole
+	case code.MatchString(cell):
+		s.kind, s.digits = numeric, leadingDigits(strings.ReplaceAll(cell, " ", ""))
+	case isFigure(cell):
+		s.kind = numeric
+	case s.digits == 0:
+	case startsWithDate(cell) && !IsWhen(cell):
+		s.kind = dated
+	case startsWithDate(cell), !s.zeroLed && (label.MatchString(cell) || startsWith(words, timeWords) || startsWith(words, measureWords) || HasWord(t.Headings[at], addressWords...)):
+		s.kind = labelled
 	}
+	return s
 }
 
 func leadingDigits(text string) int { return len(text) - len(strings.TrimLeft(text, "0123456789")) }
 
-func magnitude(cell string) float64 {
-	amount, _ := protocol.ParseAmount(cell) // its reader refuses a bad one
-	return math.Log1p(float64(amount))
+// A survey says what the columns of a whole table hold.
+type survey struct {
+	rows    int
+	columns []*contents
 }
 
-// isSerial reports whether a column numbers the rows, as 101, 102 and 103 do.
-func (s *survey) isSerial(at int) bool { return s.rows > 1 && s.columns[at].steps == s.rows-1 }
+// contents are what one column holds.
+type contents struct {
+	lengths     map[int]int    // how many of its numbers have each count of digits
+	certain     map[shape]bool // the classes that it has in rows which can be read in only one way
+	wholes      []int          // in order of size
+	numbersRows bool           // those are all different, and fill most of their range
 
-// isFull reports whether there are several rows, and each has a number in a column.
-func (s *survey) isFull(at int) bool { return s.rows > 1 && s.columns[at].numbers == s.rows }
-
-// holdsTicks reports whether a column's only numbers are 1 for yes and 0 for no.
-func (s *survey) holdsTicks(at int) bool {
-	return s.columns[at].ones > 0 && s.columns[at].ones+s.columns[at].zeros == s.columns[at].numbers
+	// These are only for a column that is read as amounts.
+	amounts []protocol.Amount // in order of size
+	padded  bool              // one is like 380.00 or 412.50, so a whole one would have been written with decimals
+	hasOdd  bool              // one is no multiple of 5, and does not stand before what could be a round end of it
 }
 
-func (s *survey) holdsYears(at int) bool {
-	return s.columns[at].years == s.columns[at].numbers && s.columns[at].years > 0
-}
-
-// counts reports whether a column's heading says that it counts or numbers something.
-func (s *survey) counts(at int) bool {
-	return s.columns[at].holds == WholeNumbers && !s.columns[at].isAmount
-}
+func (c *contents) median() protocol.Amount { return c.amounts[len(c.amounts)/2] }
 
 // survey reads the whole table the first time that it is called.
 func (t *Table) survey() *survey {
 	if t.surveyed != nil {
 		return t.surveyed
 	}
-	s := &survey{widths: map[int]int{}}
-	for at, heading := range t.Headings {
-		c := contents{holds: t.columnAt(at).Expects, isAmount: t.columnAt(at).Amount, all: shapes{}, sure: shapes{}, likely: shapes{}}
-		isForNotes := HasWord(heading, noteWords...) && !HasWord(heading, "no", "number")
-		if c.holds == NoNumbers && !isForNotes {
-			c.holds = numbersUnder(heading)
-		}
-		if t.columnAt(at - 1).Amount {
-			c.texts = map[string]bool{}
-		}
-		s.columns = append(s.columns, c)
+	s := &survey{}
+	for range t.Headings {
+		s.columns = append(s.columns, &contents{lengths: map[int]int{}, certain: map[shape]bool{}})
 	}
 	for r, err := range t.records() {
 		if err != nil || t.isGap(r.cells) || len(r.cells) < len(t.Headings) {
 			continue // Each refuses what is wrong, in the order of the lines
 		}
 		s.rows++
-		s.widths[len(r.cells)]++
-		cuts := t.cutsIn(r.cells, r.quoted)
-		likely := !slices.ContainsFunc(cuts, func(c cut) bool { return !c.isUnlikely() })
-		for at := range s.columns {
-			s.columns[at].add(r.cells[at], len(cuts) == 0, likely)
-		}
-		for _, c := range cuts {
-			if c.isRoundCents() && !isRound(c.before) {
-				s.columns[c.at].oddBeforeCents++
+		isCertain := len(t.cutsIn(r)) == 0
+		for at, c := range s.columns {
+			if t.columnAt(at).Amount {
+				c.addAmount(r.cells[at:])
+			} else {
+				c.add(r.cells[at], t.shapeAt(r.cells, at), isCertain)
 			}
 		}
+	}
+	for _, c := range s.columns {
+		slices.Sort(c.amounts)
+		slices.Sort(c.wholes)
+		last := len(c.wholes) - 1
+		c.numbersRows = last > 0 && c.wholes[last]-c.wholes[0] < 2*last && len(slices.Compact(slices.Clone(c.wholes))) == last+1
 	}
 	t.surveyed = s
 	return s
 }
 
-func (c *contents) add(cell string, sure, likely bool) {
-	s := shapeOf(cell)
-	if s.digits == 0 {
-		if c.texts != nil {
-			c.texts[cell] = true
-		}
+func (c *contents) add(cell string, s shape, isCertain bool) {
+	if s.digits == 0 && s.kind != numeric {
 		return
-	}
-	if c.all[s]++; sure {
-		c.sure[s]++
-	}
-	if likely {
-		c.likely[s]++
-	}
-	if s.digits > 1 && cell[0] == '0' {
-		c.zeroLed++
 	}
 	if s.kind != worded {
-		c.numbers++
+		c.lengths[s.digits]++
 	}
-	if year.MatchString(cell) {
-		c.years++
+	if isCertain {
+		c.certain[s.class()] = true
 	}
-	if n, err := strconv.Atoi(cell); err == nil {
-		if c.numbers > 1 && n == c.last+1 {
-			c.steps++
-		}
-		if c.last = n; n == 1 {
-			c.ones++
-		} else if n == 0 {
-			c.zeros++
-		}
-	}
-	if !c.isAmount {
-		return
-	}
-	c.magnitudes += magnitude(cell)
-	if amount, _ := protocol.ParseAmount(cell); amount%5_00 != 0 {
-		c.odd++
-	}
-	if mark := strings.LastIndexAny(cell, ".,"); mark >= 0 {
-		c.pointed = c.pointed || cell[mark] == '.'
-		if len(cell)-mark != len(".00") {
-			return
-		}
-		if c.padded = c.padded || strings.HasSuffix(cell, "0"); cell[mark] == '.' {
-			c.decimalPoints++
-		} else {
-			c.decimalCommas++
-		}
+	if n, err := strconv.ParseUint(cell, 10, 31); err == nil {
+		c.wholes = append(c.wholes, int(n))
 	}
 }
 
-// numbersUnder says which numbers a heading leads one to expect.
-func numbersUnder(heading string) Numbers {
-	switch {
-	case HasWord(heading, sumWords...):
-		return AnyNumbers
-	case HasWord(heading, measureWords...), HasWord(heading, codeWords...), strings.ContainsAny(heading, "#№"):
-		return WholeNumbers
-	}
-	return NoNumbers
+var paddedAmount = regexp.MustCompile(`[.,]\d0\D?$`)
+
+// addAmount takes a row from this column on.
+func (c *contents) addAmount(cells []string) {
+	amount, _ := protocol.ParseAmount(cells[0]) // its reader refuses a bad one
+	c.amounts = append(c.amounts, amount)
+	c.padded = c.padded || paddedAmount.MatchString(cells[0])
+	c.hasOdd = c.hasOdd || amount%5_00 != 0 && (len(cells) == 1 || !isRound(cells[1]))
+}
+
+// isWithin reports whether a cell, and every other whole number in its column, is in a range.
+func (c *contents) isWithin(cell string, least, most int) bool {
+	return leadingDigits(cell) == len(cell) && len(c.wholes) > 0 && c.wholes[0] >= least && c.wholes[len(c.wholes)-1] <= most && c.wholes[len(c.wholes)-1] > 0
 }

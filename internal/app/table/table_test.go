@@ -55,7 +55,7 @@ func TestAFileAsItIsReallySavedReadsLikeACleanOne(t *testing.T) {
 		"a date":            "name,Limit (EUR as of 31 Dec 2026)\nViña,1250.50\nMill,7\n",
 		"a sign":            "Name (in full),Limit (£),unit\nViña,1250.50,dairy\nMill,7,shop\n",
 		"an older limit":    "name,old limit,credit limit\nViña,5.00,1250.50\nMill,5.00,7\n",
-		"a count beside":    "name,limit,note\nViña,1250.50,\nMill,7,50 eggs\n",
+		"a measure beside":  "name,limit,note\nViña,1250.50,\nMill,7,50 kg\n",
 		"two sheets":        "name,limit\nViña,1250.50\nname,limit\nMill,7\n",
 	} {
 		rows, err := read(file)
@@ -80,7 +80,7 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		"name,limit,note\nMill, 12, 50":               "line 2: 12,50 could be",
 		"name,limit,note\nMill,1,250.00 EUR":          "line 2: 1,250.00 EUR could be",
 		"name,gross,limit,note\nMill,1,250.00,900.00": "line 2: 1,250.00 could be",
-		"name,Limit,plot\nMill,500,12":                `save the column "Limit" with two decimals`,
+		"name,Limit,team\nMill,500,12":                `save the column "Limit" with two decimals`,
 		"name,number,limit\nMill,7":                   "line 2: it has 2 of the 3 cells",
 		"name,limit,note\nMill,7,\"big\nAda,5,x":      "line 2: a quotation mark",
 	} {
@@ -127,7 +127,7 @@ func TestAmountsAreReadOnlyAsWholeUnitsOfOneCurrency(t *testing.T) {
 		"name,limit,note\nOak,1,250/-":                "could be one amount",
 		"name,gross,limit,note\nOak,$1,250.00,900.00": "could be one amount",
 	}
-	for _, unit := range []string{"(cents)", "(¢)", "(p)", "(GBp)", "('000)", "(k€)", "(EUR x 100)", "(EUR) in cents", "(HRS)", "(%)", "%", "(Dr)", "(-)"} {
+	for _, unit := range []string{"(cents)", "(Lipas)", "(in stotinov)", "(Kilo credits)", "(per unit)", "(¢)", "(p)", "(GBp)", "('000)", "(k€)", "(EUR x 100)", "(EUR) in cents", "(HRS)", "(%)", "%", "(Dr)", "(-)"} {
 		files["name,Limit "+unit+"\nOak,2"] = "line 1: the heading"
 	}
 	wantRefusals(t, files)
@@ -179,28 +179,46 @@ func TestAnAmountThatACommaCutIsSeenWhateverFollowsIt(t *testing.T) {
 }
 
 func TestNumbersSideBySideAreReadIfTheRestOfTheFileExplainsThem(t *testing.T) {
-	for heading, cells := range map[string][2]string{
-		"hours": {"40", "38"}, "tax": {"120", "95.5"}, "ref": {"101", "102"}, "memo": {"117", "240"}, "plot": {"7", "12"},
-		"address": {"12 high st", "221 long rd"}, "note": {"12 eggs", "250 g butter"}, "when": {"12 Jan", "03/2027"},
+	for headings, rows := range map[string]string{
+		"hours": "400,40|380,38", "tax": "400,120|380,95.5", "plot": "400,7|380,12", "phone": "400,555 0142|380,5550199", "approved": "400,1|380,1",
+		"address": "400,12 high st|380,221 long rd", "note": "400,12 kg|380,250 g butter", "when": "400,12 Jan|380,03/2027", "for": "400,8 Jan wages|380,8 Jan wages",
+		"ref": "400,101|380,102", "card": "400,14|380,11|90,12", "hours,ref": "400,40,20451|380,38,31007",
+		"memo": "400,117|380,240|1250,388", "details": "400,12 eggs|380,milk|95.5,2 goats",
 	} {
-		rows, err := read(fmt.Sprintf("name,limit,%s\nOak,400,%s\nElm,380,%s", heading, cells[0], cells[1]))
-		if assert.NoError(t, err, heading) {
-			assert.Equal(t, []string{"Oak=400.00", "Elm=380.00"}, rows)
+		got, err := read("name,limit," + headings + strings.ReplaceAll("|"+rows, "|", "\nOak,"))
+		if assert.NoError(t, err, headings) {
+			assert.Equal(t, []string{"Oak=400.00", "Oak=380.00"}, got[:2])
+		}
+	}
+}
+
+func TestNumbersSideBySideAreRefusedIfNothingShowsThatTheyAreTwo(t *testing.T) {
+	for headings, files := range map[string][]string{
+		"ref": {"125,432|231,874|118,500", "412,50 repairs|380,wages", "412,37 repairs|380,40 hours", "412,8 repairs", "412,8|380,wages", "1,5k", "412,50 20451",
+			"412,50|380.25,101", "412,50|380,101|400,102|410,103", "410,50|380,49|400,50|410,51", "412,50 repairs|380.00,12 eggs", "412,25 January wages|380,wages"},
+		"hours":     {"410,50|380,", "410,05|380,40", "410,50|380.00,40", "15,500|9500,40", "15,250.75|380,40"},
+		"hours,ref": {"410,50,38|380,25,40"}, "month,ref": {"410,75,May|380,99,May"},
+	} {
+		for _, rows := range files {
+			_, err := read("name,limit," + headings + strings.ReplaceAll("|"+rows, "|", "\nOak,"))
+			assert.Regexp(t, "line 2: .* could be one amount", err, rows)
 		}
 	}
 }
 
 func TestAScaleIsSeenInATitleOrBesideTheAmount(t *testing.T) {
 	wantRefusals(t, map[string]string{
-		"Amounts x100\nname,limit\nOak,200":    "line 1",
-		"Amounts × 1,000\nname,limit\nOak,2":   "line 1",
-		"Amounts in ¢\nname,limit\nOak,200":    "line 1",
-		"name,limit (Thousand credits)\nOak,2": "line 1",
-		"name,limit (1/100)\nOak,200":          "line 1",
-		"name,limit,\nOak,200,cents":           "line 2: its unit",
-		"name,limit,currency\nOak,200,GBp":     "line 2: its unit",
-		"name,limit,currency\nOak,200,ct":      "line 2: its unit",
-		"name,limit,\nOak,2,EUR\nAsh,2,USD":    "line 3: its unit",
+		"All amounts in lipas\nname,limit\nOak,200": "line 1",
+		"name,limit,currency\nOak,200,lipa":         "line 2: its unit",
+		"Amounts x100\nname,limit\nOak,200":         "line 1",
+		"Amounts × 1,000\nname,limit\nOak,2":        "line 1",
+		"Amounts in ¢\nname,limit\nOak,200":         "line 1",
+		"name,limit (Thousand credits)\nOak,2":      "line 1",
+		"name,limit (1/100)\nOak,200":               "line 1",
+		"name,limit,\nOak,200,cents":                "line 2: its unit",
+		"name,limit,currency\nOak,200,GBp":          "line 2: its unit",
+		"name,limit,currency\nOak,200,ct":           "line 2: its unit",
+		"name,limit,\nOak,2,EUR\nAsh,2,USD":         "line 3: its unit",
 	})
 }
 
@@ -218,7 +236,7 @@ func TestWhatChangesNoAmountIsPassedOver(t *testing.T) {
 		"name,limit,\nMill,7,owes a few cents",
 		"name,limit,address\nMill,7,\"Mill Farm\nUnit 2, 14 Quay Rd, Northby\"",
 	}
-	for note := range strings.SplitSeq("tallies|in acorns|руб.|Punkte|M-Pesa|max 1000|for 40 hours|incl. 20% VAT|credit units|Ferrowmere credits|monthly|after tax|incl. VAT|max|Jan-27|2027-01|Q1|1-7 Jan|week ending 8 Jan|enero|zł|S/|FCFA", "|") {
+	for note := range strings.SplitSeq("tallies|in points|руб.|Punkte|M-Pesa|max 1000|for 40 hours|incl. 20% VAT|credit units|Ferrowmere credits|monthly|after tax|incl. VAT|max|Jan-27|2027-01|Q1|1-7 Jan|week ending 8 Jan|enero|zł|S/|FCFA", "|") {
 		files = append(files, "name,Limit ("+note+")\nMill,7")
 	}
 	for _, file := range files {

@@ -6,15 +6,13 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A ledger does not know what its members call its unit, so a file may call it by any one name, in any language.
-// Any other word in a heading's brackets must be known, since it may give a scale, a measure that is not money, or another sign.
+// Every word in a heading's brackets must be known, since any other may give a scale, a measure that is not money, or another sign.
 
-var currencyNames = strings.Fields("euro euros dollar dollars dolares pound pounds peso pesos franc francs rupee rupees shilling shillings soles reais rand naira kr rs ksh yen yuan zl zł zloty kc kč fcfa cfa s/ rp")
+var currencyNames = strings.Fields("euro euros dollar dollars dolares pound pounds peso pesos franc francs rupee rupees shilling shillings soles reais rand naira kr rs ksh yen yuan zl zł zloty kc kč fcfa cfa s/ rp kwacha cedis birr taka baht dong won kronor kroner руб грн 元 円 원")
 
 // currencyCodes are those of ISO 4217, less the few that are plain words. x/text has them too, but would add 300 kB to every wallet.
 var currencyCodes = strings.Fields(`AED AFN AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL BSD BTN BWP BYN BZD CAD CDF CHF
@@ -28,12 +26,12 @@ var (
 	factor    = regexp.MustCompile(`(?i)(\bx|[×*÷]|\b1/|\btimes|\b(divided|multiplied) by|\bunits of) ?1[,. ]?00+(ths?)?\b|(^|\D)['’]000|[\p{Sc}(]000|\b10?0(0s|,000s|0ths)\b|\b(centi|milli|kilo)-?(tall|credit|unit)|[¢￠]|[千万萬][元円]|[천만]원|[(（:：]分`)
 	noScale   = regexp.MustCompile(withCents.String() + `|\bper[- ]cent\b`)
 	withCents = regexp.MustCompile(`(?i)\b(and|with|not|no|y|et|und) (cents?|pence|centavos|centimes)\b`)
-	// bareFactor matches what is a scale or a sign only in the brackets of a heading.
-	bareFactor = regexp.MustCompile(`(?i)(^|[(/=]|\bx|\b(in|per|of) ) ?(10*([,. ]?000)*0s?|1[,. ]000s?|0[.,]0*1|10\^-?\d|1e-?\d)\b|(^|[^\d,.])000|^ ?[-−] ?\)|\b(dr|rate|hourly|(per|an|por|pro|par) (hour|hora|stunde|heure))\b|/ ?hour`)
 	// ownSigns matches a remark that debts are below zero, as they are here.
 	ownSigns = regexp.MustCompile(`(?i)(negative|minus|[-−])[ =:]*(is |means |if |for )?(in )?(debts?|debit|owes|owing|owed\))|(debts?|debits?|owing) (are |is |as )?(negative|minus|below zero)`)
 	// measured matches a remark with its own number, such as "for 40 hours" or "20% VAT", and short forms such as "c/f".
-	measured    = regexp.MustCompile(`(?i)\b\d+([.,]\d+)? ?(%|(hours|hrs|days|weeks|months)\b)|\b[a-z][/.][a-gi-z]\b|\b(max|note|semana|semaine|woche) \d+|\b(0\.00|\d\d+\.\d\d)\b|\b(januar|februar|märz|janvier|février|mars|avril|mai|jun[ei]|juin|jul[iy]|juillet|août|oktober|dezember|(sept|nov|déc)embre|octobre)\b|\bm-pesa|\bcol(umn|\.)? \pL\b`)
+	measured = regexp.MustCompile(`(?i)\b(per (week|month)|flat rate|hours [x×*] rate|all items|ferrowmere)\b|\b(\d+([.,]\d+)?|two|three|four) ?(%|(hours|hrs|days|weeks|months)\b)|\b([bc]/[df]|w/[ce]|e\.g)\b|\bs/|\b(max|note|semana|semaine|woche) \d+|\b(0\.00|\d\d+\.\d\d)\b|\b(januar|februar|märz|janvier|février|mars|avril|mai|jun[ei]|juin|jul[iy]|juillet|août|oktober|dezember|(sept|nov|déc)embre|octobre)\b|\bm-pesa|\bcol(umn|\.)? \pL\b`)
+	// statedUnit captures what a title says that its numbers are in.
+	statedUnit  = regexp.MustCompile(`(?i)\b(?:(?:amounts|figures|values|sums)(?: are)?(?: shown| given| stated)? in|currency:) ([^-–,;.()\t|"]+)`)
 	capitalised = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
 	// spellings match the ways to write one currency. A sign or a name may stand for several codes.
 	spellings = []*regexp.Regexp{
@@ -76,45 +74,36 @@ func isScale(word string) bool {
 
 // unitOf returns the unit that a column's heading has in brackets, if any, and whether its numbers are plain amounts.
 func (c Column) unitOf(heading string) (unit string, plain bool) {
-	_, note, _ := strings.Cut(strings.ReplaceAll(heading, "（", "("), "(")
+	name, note, _ := strings.Cut(strings.ReplaceAll(heading, "（", "("), "(")
 	for _, harmless := range []*regexp.Regexp{withCents, ownSigns, period, measured} {
-		note = harmless.ReplaceAllString(note, " ")
+		note = harmless.ReplaceAllString(note, " as ")
 	}
-	var unknown []string
-	remarks := 0
-	for _, word := range wordsAsTyped(note) {
+	words, remarks := wordsAsTyped(note), false
+	for _, word := range words {
 		switch {
-		case isScale(word), HasWord(word, measureWords...):
-			return "", false
-		case IsCurrency(word), HasWord(word, "tally", "tallies"):
+		case IsCurrency(word), HasWord(word, ownUnits...):
 			unit = word
 		case HasWord(word, remarkWords...):
-			remarks++
+			remarks = true
 		case !HasWord(word, unitWords...):
-			unknown = append(unknown, word)
+			return "", false
 		}
 	}
-	if len(unknown) == 1 && !IsCurrency(unit) && remarks == 0 && c.mayBeCalled(unknown[0], HasWord(note, "credits", "units", "tallies")) {
-		unit, unknown = unknown[0], nil
-	}
-	name, _, _ := strings.Cut(heading, "(")
-	return unit, len(unknown) == 0 && !strings.ContainsAny(name+note, "%‰") && !factor.MatchString("("+note) && !bareFactor.MatchString(note) &&
-		!(c.Signed && (remarks > 0 || strings.ContainsAny(note, "+-−=")))
+	turnsSign := c.Signed && remarks || (c.Signed || len(words) == 0) && strings.ContainsAny(note, "-=")
+	return unit, !turnsSign && !strings.ContainsAny(name+note, "%‰")
 }
 
-// mayBeCalled reports whether a word looks like the name of a unit, and not like a short form or a remark.
-func (c Column) mayBeCalled(word string, ofCredits bool) bool {
-	first, _ := utf8.DecodeRuneInString(word)
-	if strings.ContainsFunc(word, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsMark(r) }) {
-		return false
-	} else if c.Signed { // Any other word might mean debts.
-		return ofCredits && unicode.IsUpper(first)
-	}
-	return strings.HasSuffix(word, "s") || unicode.IsUpper(first) || !unicode.Is(unicode.Latin, first)
+// isWholeUnit reports whether some words that name a unit are known to name a whole one.
+func isWholeUnit(words string) bool {
+	_, plain := Column{}.unitOf("(" + words)
+	return plain
 }
 
 // namesScale reports whether a line of prose speaks of parts or multiples of a unit, as "Ten Cent Store" does not.
 func namesScale(line string) bool {
+	if stated := statedUnit.FindStringSubmatch(line); stated != nil && !isWholeUnit(stated[1]) {
+		return true
+	}
 	line = noScale.ReplaceAllString(line, " ")
 	for phrase := range strings.FieldsFuncSeq(line, func(r rune) bool { return strings.ContainsRune(separators+"()[]:-–", r) }) {
 		words := wordsAsTyped(phrase)
@@ -170,7 +159,7 @@ func (t *Table) unitChecks() (checks []rowCheck) {
 		checks = append(checks, func(cells []string) error {
 			switch unit := cells[at]; {
 			case beside && len(strings.Fields(unit)) > 2:
-			case namesScale(unit), ofMoney && slices.ContainsFunc(wordsAsTyped(unit), isScale):
+			case namesScale(unit), ofMoney && unit != "-" && !isWholeUnit(unit):
 				return fmt.Errorf("its unit is %.40q; write plain amounts like 12.50, and remove the column %.40q", unit, t.Headings[at])
 			case unit == "" || !ofMoney && !IsCurrency(unit): // a unit may be a department
 			case first == "":
