@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -15,6 +16,10 @@ var (
 	// wholeNumber captures the number in 71.0, which earlier releases stored.
 	wholeNumber   = regexp.MustCompile(`^(\d+)[.,]00?$`)
 	groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2}([.,' \x{2019}\x{a0}\x{202f}]\d{3})+$`)
+	// numberLabel matches a word that only says that a number follows. Letters that touch the digits may name other books, as in NO71.
+	numberLabel = regexp.MustCompile(`^((?i:member|membership|socio|id|no|nr|nro|n[uú]m|number|n[uú]mero)[.:#\pZ]+|(?i:n\.?[°º]|№)[.:\pZ]*)*(N[or](\d))?`)
+	// numberPart matches letters, or digits with whatever stands between them.
+	numberPart = regexp.MustCompile(`[\pL\pM]+|\pN([^\pL]*\pN)?`)
 )
 
 const monthName = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)`
@@ -29,13 +34,17 @@ func checkOldNumber(number string) error {
 	return nil
 }
 
-// oldNumberKey is the same for two spellings of one number. Unlike the ledger, it sees through what a spreadsheet adds:
-// marks between thousands, decimals, and the signs that keep a number as text. The number itself is stored as it was
-// typed, since an import that an earlier release began can be finished only with the same rows.
+// oldNumberKey is the same for two spellings of one number. Unlike the ledger, it sees through what a spreadsheet or a
+// typist adds: a label, marks between thousands, decimals, and any signs and zeros around the letters. The number itself
+// is stored as it was typed, since an import that an earlier release began can be finished only with the same rows.
 func oldNumberKey(number string) string {
-	number = wholeNumber.ReplaceAllString(protocol.BareMemberNo(number), "$1")
-	if groupedNumber.MatchString(number) {
-		number = strings.Join(strings.FieldsFunc(number, func(r rune) bool { return !unicode.IsDigit(r) }), "")
+	bare := numberLabel.ReplaceAllString(protocol.BareMemberNo(number), "$3")
+	parts := numberPart.FindAllString(bare, -1)
+	for i, part := range parts {
+		if part = wholeNumber.ReplaceAllString(part, "$1"); groupedNumber.MatchString(part) {
+			part = strings.Join(strings.FieldsFunc(part, func(r rune) bool { return !unicode.IsDigit(r) }), "")
+		}
+		parts[i] = protocol.MemberNoKey(strings.ToLower(part))
 	}
-	return protocol.MemberNoKey(number)
+	return cmp.Or(strings.Join(parts, ""), protocol.MemberNoKey(number))
 }
