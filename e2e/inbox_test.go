@@ -9,7 +9,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -58,14 +57,22 @@ func (w *world) trade() (stop func()) {
 }
 
 func TestOnlyAnOpeningThatWasDoneBeforeIsCalledRepeated(t *testing.T) {
-	if knownbug.Shown(t, 2544, `the run that opened it says|^node \d+:$`) {
-		return
+	w := twoOfThree(t)
+	isRepeated := func(line string) bool {
+		return strings.Contains(w.text("%s --key ben.key --json", line), `"repeated":true`)
 	}
-	w, open := twoOfThree(t), "account open "+asAda+" --name farm --limit 100 --recovery farm.key"
-	w.do("%s --propose", open)
-	if said := w.text("%s --key ben.key --json", open); strings.Contains(said, `"repeated":true`) {
-		t.Fatal("the run that opened it says that it had been done before")
+	open, replace := "account open "+asAda+" --name farm --limit 100 --recovery ", "account replace-recovery "+asAda+" --account 10000119 --new new-"
+	for _, command := range []string{open, replace} {
+		w.do("%sa.key --propose", command)
+		w.equal("only this run did it: "+command, isRepeated(command+"a.key"), false)
+		w.do("order approve %s %s --namesakes", asBen, w.do("%sb.key --propose", command).Proposal)
+		w.equal("it had been done: "+command, isRepeated(command+"b.key"), true)
 	}
+	w.do("%sc.key --propose", open)
+	w.equal("this run gave the last signature of an opening", isRepeated(open+"c.key --propose"), false)
+	rename := "account rename " + asAda + " 10000119 mill --propose"
+	w.do("%s", rename)
+	w.equal("this run gave the last signature", isRepeated(rename), false)
 }
 
 func TestAProposalOutlivesNodesAndIsCarriedOutOnce(t *testing.T) {

@@ -144,6 +144,9 @@ func listMoveIn(a *Action) []Table {
 // MaxDebts is how many fit an order to undo a move.
 const MaxDebts = 30_000
 
+// HasMoreDebts reports whether an order to undo a move is full. It then only lists debts, and a later one ends the list.
+func (a *Action) HasMoreDebts() bool { return len(a.Debts) == MaxDebts }
+
 // A Debt is an account's opening balance below zero.
 type Debt struct {
 	Account AccountID `json:"account"`
@@ -159,7 +162,10 @@ func debtsField(a *Action, c *codec.Codec) {
 	})
 }
 
-func sayUndoing(*Action) Sentence {
+func sayUndoing(a *Action) Sentence {
+	if a.HasMoreDebts() {
+		return Sentence{"list some of the debts of the import of balances that is not finished, so that it can be undone"}
+	}
 	return Sentence{"undo the import of balances that is not finished: give back its debts, close the accounts that it has opened, and free their old numbers"}
 }
 

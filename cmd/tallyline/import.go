@@ -97,7 +97,7 @@ old numbers are free again. Any payment that they have made or had meanwhile sta
 Then import the right file with a new --ref. An import whose rows are all in cannot be undone.`,
 		Args: cobra.NoArgs,
 	}), byStewards, func(s *session, _ []string) (cli.Result, error) {
-		undo, err := protocol.Action{Kind: protocol.UndoMove}, error(nil)
+		undo, err := []protocol.Action{{Kind: protocol.UndoMove}}, error(nil)
 		if len(s.keys) > 0 {
 			undo, err = s.mover().Undoing(s.ctx, s.progressed)
 		} else if s.Roster().Charter.Rules < 3 {
@@ -106,7 +106,7 @@ Then import the right file with a new --ref. An import whose rows are all in can
 		if err != nil {
 			return nil, err
 		}
-		result, err := s.order(undo)
+		result, err := s.order(undo...)
 		if _, isDone := result.(done); isDone && err == nil || protocol.CodeOf(err) == protocol.NotWaiting { // an earlier run may have been cut off here
 			if _, err := s.mover().Settle(s.ctx); err != nil {
 				return nil, fmt.Errorf("no import waits for rows now, but the committee may still be closing accounts: %w", err)
@@ -115,7 +115,7 @@ Then import the right file with a new --ref. An import whose rows are all in can
 		if protocol.CodeOf(err) == protocol.NotWaiting {
 			err = cli.Errorf(protocol.NotWaiting, "no import of balances is unfinished, so there is none to undo")
 		} else if protocol.CodeOf(err) == protocol.Unbalanced {
-			err = cli.Errorf(protocol.Unbalanced, "this import began under version 2 of the rules, and can be undone only if it has entered at most %d debts, and has stopped running", protocol.MaxDebts)
+			err = cli.Errorf(protocol.Unbalanced, "this import began under version 2 of the rules, and can be undone only once it has stopped running; stop it, and run this again")
 		}
 		return result, err
 	})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -106,6 +107,7 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 	if err != nil {
 		return nil, err
 	}
+	repeated := resumed && s.wasPutToUse(path, file.orders[0].Action)
 	result, err := s.sendKept(file, resumed)
 	switch d, isDone := result.(done); {
 	case err != nil:
@@ -114,7 +116,7 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 		if err := keyfile.NumberRecovery(path, d.Account); err != nil {
 			return nil, err
 		}
-		d.text, d.Repeated = d.text+fmt.Sprintf("\nIts recovery key is in %s.", path), d.Repeated || resumed
+		d.text, d.Repeated = d.text+fmt.Sprintf("\nIts recovery key is in %s.", path), d.Repeated || repeated
 		result = d
 	case result.(proposalSummary).State != steward.Done:
 		return result, nil
@@ -202,22 +204,43 @@ func (s *session) sendKept(file *orderFile, resumed bool) (result cli.Result, er
 	}
 }
 
+// wasPutToUse must be asked before a kept order is sent, since the ledger answers each copy of an order alike.
+// The order does not depend on the answer, so it waits only briefly.
+func (s *session) wasPutToUse(path string, action protocol.Action) bool {
+	defer s.progressed()
+	ctx, cancel := context.WithTimeout(s.ctx, min(s.orderPatience(), steward.TimePatience))
+	defer cancel()
+	inUse, _ := s.isInUse(ctx, path, action) // with no answer, nothing is called a repeat
+	return inUse
+}
+
 // checkInUse refuses to call a key the account's if an earlier run put it to use, and it has been replaced since.
 func (s *session) checkInUse(path string, action protocol.Action) error {
 	if action.Kind == protocol.OpenAccounts {
 		return nil
+	} else if inUse, err := s.isInUse(s.ctx, path, action); inUse || err != nil {
+		return err
+	}
+	return cli.Errorf("key_replaced", "an earlier run put the key in %s to use, but it has been replaced since, and opens nothing; for a new one, choose another path", path)
+}
+
+// isInUse reports whether the key in a file is the account's, or has opened one.
+func (s *session) isInUse(ctx context.Context, path string, action protocol.Action) (bool, error) {
+	if action.Kind == protocol.OpenAccounts {
+		name, _, _ := action.Identity()
+		return s.mover().IsUsed(ctx, name)
 	}
 	reader := s.reader()
 	if len(s.flags.stewards) == 0 { // The member's old key reads no more.
 		key, err := keyfile.ReadRecovery(path)
 		if err != nil {
-			return err
+			return false, err
 		}
 		reader = s.Reader(key.Private())
 	}
-	view, err := reader.Account(s.ctx, action.Account)
-	if protocol.CodeOf(err) == protocol.NotAllowed || err == nil && view.Recovery != action.Key {
-		return cli.Errorf("key_replaced", "an earlier run put the key in %s to use, but it has been replaced since, and opens nothing; for a new one, choose another path", path)
+	view, err := reader.Account(ctx, action.Account)
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		return false, nil
 	}
-	return err
+	return err == nil && view.Recovery == action.Key, err
 }

@@ -31,15 +31,21 @@ func draftable(cmd *cobra.Command) *cobra.Command {
 //
 // It keeps no record of an order that gets no answer. The ledger voids that one once a later order has decided the
 // same thing, and does what has a name only once. So the same command can be run again, with any keys and anywhere.
-func (s *session) order(action protocol.Action) (cli.Result, error) {
+// Several actions are the steps of one, which the last describes.
+func (s *session) order(actions ...protocol.Action) (_ cli.Result, err error) {
 	if s.flags.draft == "" && !s.flags.propose {
-		result, err := s.give(action)
-		if err != nil {
-			return nil, err
+		var result protocol.Result
+		for i, action := range actions {
+			if i > 0 {
+				s.progressed()
+			}
+			if result, err = s.give(action); err != nil {
+				return nil, err
+			}
 		}
-		return s.doneWith(action, result), nil
+		return s.doneWith(actions[len(actions)-1], result), nil
 	}
-	orders, err := s.draft(action)
+	orders, err := s.draft(actions...)
 	if err == nil {
 		err = client.ResignFor(s.device, orders[0])
 	}
@@ -168,7 +174,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 		}
 		if p := in.Own(protocol.PublicKeyOf(key), orders); p != nil {
 			if summary, err := s.propose(p.Orders); protocol.CodeOf(err) != protocol.Superseded {
-				summary.Repeated = true // as a proposal; it may have been paid only now
+				summary.Repeated = summary.Repeated || summary.State != steward.Done // If this run has carried it out, it is no repeat.
 				return summary, err
 			}
 			break
@@ -367,7 +373,7 @@ An order that opens accounts needs --key too, to check their names, or else --na
 		}
 		cancel()
 		file.roster = s.Roster()
-		if len(file.orders) > 1 && file.orders[0].Action.Kind != protocol.SetLimits {
+		if len(file.orders) > 1 && !slices.Contains([]protocol.ActionKind{protocol.SetLimits, protocol.UndoMove}, file.orders[0].Action.Kind) {
 			return nil, cli.Usagef("%s holds the orders of an import; run that `tallyline account import` again to submit them", args[0])
 		}
 		var tooFew error
@@ -385,7 +391,7 @@ An order that opens accounts needs --key too, to check their names, or else --na
 		if err != nil {
 			return nil, err
 		}
-		all, result := file.orders[0].Action, protocol.Result{}
+		all, result := file.orders[len(file.orders)-1].Action, protocol.Result{}
 		all.Limits = nil // they may take several orders
 		s.sent = true
 		for i, order := range file.orders {

@@ -163,7 +163,9 @@ func settingsOf(a *protocol.Action, by Signer) (cells []cell) {
 	case protocol.AppointClerk, protocol.DismissClerk:
 		return []cell{clerkSetting.of()}
 	case protocol.UndoMove:
-		return []cell{moveSetting.of()}
+		if !a.HasMoreDebts() { // or it would void the rest of its list
+			return []cell{moveSetting.of()}
+		}
 	case protocol.KeepCommittee:
 		return []cell{committeeSetting.of()}
 	case protocol.Withdraw: // or an earlier try at proposing could put the steward's signature back in the inbox

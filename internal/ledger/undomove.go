@@ -15,23 +15,39 @@ func (l *Ledger) undoMove(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.NotWaiting}
 	}
 	r := &l.arrivals[i]
-	if uint64(len(r.unsettled)) < r.opened { // Version 2 kept only its credits.
-		balances, debts := l.recount(r, a.Debts)
-		if uint64(len(balances)) != r.opened || debts != r.held {
-			return protocol.Result{Code: protocol.Unbalanced}
-		}
-		r.unsettled = balances
+	balances := r.unsettled
+	if uint64(len(balances)) < r.opened || !r.isBackedBy(balances) { // Version 2 kept only its credits.
+		balances = l.recount(r, a.Debts)
 	}
-	r.undone, l.mark(cell(r.UndoneName())).terms = true, r.ID
+	if uint64(len(balances)) != r.opened || !a.HasMoreDebts() && !r.isBackedBy(balances) {
+		return protocol.Result{Code: protocol.Unbalanced}
+	}
+	if r.unsettled = balances; !a.HasMoreDebts() {
+		r.undone, l.mark(cell(r.UndoneName())).terms = true, r.ID
+	}
 	return protocol.Result{}
 }
 
-// recount finds the accounts that a move has opened, and gives each the debt that the stewards have read in the history.
+// isBackedBy reports whether the debts among some balances add up to what a move holds.
+func (r arrival) isBackedBy(balances []openingBalance) bool {
+	var debts protocol.Amount
+	for _, b := range balances {
+		debts = min(debts+max(0, -b.amount), r.held+1)
+	}
+	return debts == r.held
+}
+
+// recount finds the accounts that a move has opened. It gives each that has no credit the debt that the stewards have last read in the history.
 // The mark of a part's name has its first account. The rest follow in the same block, up to the first of another order.
-func (l *Ledger) recount(r *arrival, listed []protocol.Debt) (balances []openingBalance, debts protocol.Amount) {
-	debtOf, isFirst := map[protocol.AccountID]protocol.Amount{}, map[protocol.AccountID]bool{}
+func (l *Ledger) recount(r *arrival, listed []protocol.Debt) (balances []openingBalance) {
+	balanceOf, isFirst := map[protocol.AccountID]protocol.Amount{}, map[protocol.AccountID]bool{}
+	for _, b := range r.unsettled {
+		balanceOf[b.account] = b.amount
+	}
 	for _, d := range listed {
-		debtOf[d.Account] = d.Amount
+		if balanceOf[d.Account] <= 0 {
+			balanceOf[d.Account] = -d.Amount
+		}
 	}
 	for _, m := range l.marks.stored {
 		isFirst[m.account] = true
@@ -42,10 +58,10 @@ func (l *Ledger) recount(r *arrival, listed []protocol.Debt) (balances []opening
 			continue
 		}
 		for id := part.account; id == part.account || l.hasAccount(id) && !isFirst[id] && l.accounts.at(id).opened == part.at.Height; id++ {
-			balances, debts = append(balances, openingBalance{id, -debtOf[id]}), min(debts+debtOf[id], r.held+1)
+			balances = append(balances, openingBalance{id, balanceOf[id]})
 		}
 	}
-	return balances, debts
+	return balances
 }
 
 // undoOpening closes an account like any leaver's, so whatever it has paid or been paid meanwhile stands.

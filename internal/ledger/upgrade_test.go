@@ -65,6 +65,40 @@ func TestAMoveThatWasStuckUnderVersion2IsUndone(t *testing.T) {
 	equal(t, w.order(partsUnder("again", 2, oldBooks[0], p.Opening{MemberNo: "2", Balance: 70})[0]).Code, p.OK)
 }
 
+func TestTheDebtsOfAMoveOfVersion2CanBeListedInSeveralOrders(t *testing.T) {
+	for _, isFinished := range []bool{false, true} {
+		underVersion(t, 2)
+		w, parts := newWorld(t), partsOf(1, oldBooks...)
+		ada, cy, ed := w.order(parts[0]).Account, w.order(parts[2]).Account, w.order(parts[4]).Account
+		w.upgradeToVersion3()
+		full := func(adas p.Amount) p.Action {
+			debts := []p.Debt{{Account: ada, Amount: adas}, {Account: cy, Amount: 5}} // The second has a credit, which stands.
+			for other := ed + 1; len(debts) < p.MaxDebts; other++ {
+				debts = append(debts, p.Debt{Account: other, Amount: 1})
+			}
+			return p.Action{Kind: p.UndoMove, Debts: debts}
+		}
+		last := p.Action{Kind: p.UndoMove, Debts: []p.Debt{{Account: ed, Amount: 30}}}
+		equal(t, w.order(full(71)).Code, p.OK)
+		equal(t, w.order(last).Code, p.Unbalanced)
+		draftedWithThem := coop.OrderAfter(w.Point(), last, w.now+60_000)
+		equal(t, w.order(full(70)).Code, p.OK)
+		equal(t, w.order(full(70)).Code, p.OK)
+		w.restart()
+		equal(t, w.view(ada).Balance, -70)
+		want := []p.Amount{0, 0, 0}
+		if isFinished {
+			equal(t, w.order(parts[1]).Code, p.OK)
+			equal(t, w.order(parts[3]).Code, p.OK)
+			want = []p.Amount{-70, 60, -30}
+		} else {
+			equal(t, w.apply(draftedWithThem).Code, p.OK)
+		}
+		equal(t, fmt.Sprint([]p.Amount{w.view(ada).Balance, w.view(cy).Balance, w.view(ed).Balance}), fmt.Sprint(want))
+		equal(t, w.overview().MovingIn, 0)
+	}
+}
+
 func TestFromVersion3AMonthWithNoSpendKeepsItsDues(t *testing.T) {
 	for rules, want := range map[int]p.Amount{2: 0, 3: 7} {
 		underVersion(t, rules)

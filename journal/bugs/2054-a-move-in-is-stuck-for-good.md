@@ -10,6 +10,6 @@ A move whose file was lost, or one of whose old numbers another import had taken
 
 **Fix.** Version 3 has `undo_move` ([1561](1561-nothing-undid-an-unfinished-move.md)). It also undoes a move that began under version 2, whose state lists only the credits. The ledger finds that move's accounts from the marks of its parts. The order lists the debts, which the steward's program reads in the cooperative's statement, and they must add up to what the move holds.
 
-**Left.** One order has room for 30,000 debts, so a larger move of version 2 can only be finished.
+[2601](2601-a-large-move-could-not-be-undone.md) lets the list take several orders.
 
 **Test.** `TestAnUnfinishedMoveCanBeUndoneAndBegunAgain`, `TestAMoveThatWasStuckUnderVersion2IsUndone`, `TestLong_AMoveThatCannotBeFinishedIsUndone` and `TestLong_AMoveThatVersion2LeftUnfinishedIsUndoneUnderVersion3`.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: a model that tested the operator's tools.
 
@@ -8,6 +8,8 @@ Found by: a model that tested the operator's tools.
 
 **Cause.** The command sends its saved order again, and the ledger gives the same result for the first time as for any later one. So `orderNewKey` says `repeated` whenever it had a saved order.
 
-**Fix.** None has been tried. It could first ask whether the key is in use.
+**Fix.** Before it sends a saved order, the command asks whether the key is in use. That also mends `account open --number` and `account replace-recovery`. Any command with `--propose` made the same mistake when its run gave the last signature, and no longer does.
 
-**Test.** `TestOnlyAnOpeningThatWasDoneBeforeIsCalledRepeated`, in `e2e`, is expected to fail.
+**Cost.** A second try makes one more read, and waits up to five seconds for it. With no answer, it does not say `repeated`.
+
+**Test.** `TestOnlyAnOpeningThatWasDoneBeforeIsCalledRepeated`, in `e2e`.

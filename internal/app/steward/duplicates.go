@@ -132,7 +132,7 @@ func (orders Orders) NamesakesLeft(ctx context.Context, c *client.Client, key ed
 // expired, which can do nothing, and is still told if it is a repeat. A part of some books counts as done whatever its keys were.
 func wasDone(ctx context.Context, c *client.Client, key ed25519.PrivateKey, action protocol.Action) (bool, error) {
 	if action.Books != (protocol.Books{}) {
-		return Mover{c, key}.isUsed(ctx, action.Books.PartName(action.First))
+		return Mover{c, key}.IsUsed(ctx, action.Books.PartName(action.First))
 	}
 	probe := Draft(action, c.Newest().Time.Std()).After(c)
 	probe[0].Expires = 1

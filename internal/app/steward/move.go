@@ -36,7 +36,8 @@ func (m Mover) usedFor(ctx context.Context, name protocol.ShortHash) (protocol.S
 	return view.Reference.Terms, nil
 }
 
-func (m Mover) isUsed(ctx context.Context, name protocol.ShortHash) (bool, error) {
+// IsUsed reports whether anything has been done under a name.
+func (m Mover) IsUsed(ctx context.Context, name protocol.ShortHash) (bool, error) {
 	terms, err := m.usedFor(ctx, name)
 	return terms != protocol.ShortHash{}, err
 }
@@ -107,7 +108,7 @@ func (m Mover) CheckOrders(ctx context.Context, orders Orders, progressed func()
 		return nil
 	}
 	for _, order := range orders {
-		if begun, err := m.isUsed(ctx, order.Action.Books.PartName(order.Action.First)); begun || err != nil || !m.isUnderVersion2() {
+		if begun, err := m.IsUsed(ctx, order.Action.Books.PartName(order.Action.First)); begun || err != nil || !m.isUnderVersion2() {
 			return err
 		}
 		progressed()
@@ -147,29 +148,36 @@ func (m Mover) refuseUnfinished(ctx context.Context) error {
 	return err
 }
 
-// Undoing returns the action that undoes the unfinished move. If that may have begun under version 2, it lists every opening
+// Undoing returns the actions that undo the unfinished move. If that may have begun under version 2, they list every opening
 // debt since the cooperative last held none. It calls progressed for each page that it reads.
-func (m Mover) Undoing(ctx context.Context, progressed func()) (protocol.Action, error) {
-	undo := protocol.Action{Kind: protocol.UndoMove}
+func (m Mover) Undoing(ctx context.Context, progressed func()) ([]protocol.Action, error) {
 	if totals, err := m.Client.Reader(m.Key).Overview(ctx); err != nil {
-		return undo, err
+		return nil, err
 	} else if m.isUnderVersion2() {
-		return undo, protocol.Errorf(protocol.NewerVersion, "orders to undo an import "+needVersion3)
+		return nil, protocol.Errorf(protocol.NewerVersion, "orders to undo an import "+needVersion3)
 	} else if totals.RowsAwaited == 0 || m.Client.Roster().Charter.Rules >= 3 {
-		return undo, nil
+		return undoingOf(nil), nil
 	}
 	var held protocol.Amount
+	var debts []protocol.Debt
 	for line, err := range m.openingLines(ctx, progressed) {
 		if err != nil {
-			return undo, err
+			return nil, err
 		} else if line.To == protocol.Reserve {
-			held, undo.Debts = held+line.Amount, append(undo.Debts, protocol.Debt{Account: line.From, Amount: line.Amount})
+			held, debts = held+line.Amount, append(debts, protocol.Debt{Account: line.From, Amount: line.Amount})
 		} else if held -= line.Amount; held == 0 {
-			undo.Debts = nil
+			debts = nil
 		}
 	}
-	undo.Debts = undo.Debts[:min(len(undo.Debts), protocol.MaxDebts)] // The ledger refuses it if it needs more.
-	return undo, nil
+	return undoingOf(debts), nil
+}
+
+// undoingOf ends with an action that is not full, even if that lists nothing.
+func undoingOf(debts []protocol.Debt) (actions []protocol.Action) {
+	for ; len(debts) >= protocol.MaxDebts; debts = debts[protocol.MaxDebts:] {
+		actions = append(actions, protocol.Action{Kind: protocol.UndoMove, Debts: debts[:protocol.MaxDebts]})
+	}
+	return append(actions, protocol.Action{Kind: protocol.UndoMove, Debts: debts})
 }
 
 // HasBrought reports whether the ledger is known to have carried out this very part of some books, with these keys.
@@ -212,7 +220,7 @@ func (m Mover) Settle(ctx context.Context) (awaited uint64, _ error) {
 // AwaitCredits returns once the ledger has paid the balances above zero, of books that are all in.
 func (m Mover) AwaitCredits(ctx context.Context, books protocol.Books) error {
 	for books != (protocol.Books{}) {
-		if paid, err := m.isUsed(ctx, books.EndName()); paid || err != nil {
+		if paid, err := m.IsUsed(ctx, books.EndName()); paid || err != nil {
 			return err
 		} else if err := m.causeBlock(ctx); err != nil {
 			return err

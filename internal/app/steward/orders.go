@@ -193,13 +193,13 @@ func (orders Orders) belongTogether() bool {
 	all := func(kind protocol.ActionKind) bool {
 		return !slices.ContainsFunc(orders, func(o *protocol.Order) bool { return o.Action.Kind != kind })
 	}
-	return len(orders) == 1 || all(protocol.OpenAccounts) || all(protocol.MoveIn) || all(protocol.MoveInMore) || all(protocol.SetLimits)
+	return len(orders) == 1 || all(protocol.OpenAccounts) || all(protocol.MoveIn) || all(protocol.MoveInMore) || all(protocol.SetLimits) || all(protocol.UndoMove)
 }
 
 // Check refuses orders that no node would read, that have a bad signature or reference, or that do not belong together.
 func (orders Orders) Check(ledger protocol.Hash) error {
 	if !orders.belongTogether() {
-		return protocol.Errorf("mixed_orders", "only the parts of an import, or of a list of limits, go together; put each other order in a file of its own")
+		return protocol.Errorf("mixed_orders", "only the parts of an import, of its undoing, or of a list of limits, go together; put each other order in a file of its own")
 	}
 	for _, order := range orders {
 		if err := order.Check(ledger); err != nil {

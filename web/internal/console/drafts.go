@@ -135,11 +135,6 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 			return ref, err
 		}
 	}
-	if wish.Kind == protocol.UndoMove {
-		if action, err = (steward.Mover{Client: s.client, Key: s.key}).Undoing(ctx, func() {}); err != nil {
-			return ref, err
-		}
-	}
 	if wish.Kind == protocol.Invite {
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
 	}
@@ -163,7 +158,15 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 			return ref, err
 		}
 	}
-	p.Orders = steward.Draft(action, now.Time.Std()).After(s.client)
+	actions := []protocol.Action{action}
+	if wish.Kind == protocol.UndoMove {
+		if actions, err = (steward.Mover{Client: s.client, Key: s.key}).Undoing(ctx, func() {}); err != nil {
+			return ref, err
+		}
+	}
+	for _, action := range actions {
+		p.Orders = append(p.Orders, steward.Draft(action, now.Time.Std()).After(s.client)...)
+	}
 	return s.file(p)
 }
 
