@@ -59,6 +59,15 @@ func TestANameThatVersionTwoStoredPaysOnceInAnyCase(t *testing.T) {
 	}
 }
 
+func TestAStandingOrdersNameThatVersionTwoStoredIsKnownInAnyCase(t *testing.T) {
+	_, payer, shop := newPair(t)
+	name := sales.PaymentName("sIxTEeN-lETTeRS-Ab", shop.Account, "2027-02-01")
+	payer.payAsVersion2(Bill{To: shop.Account, Amount: 1, Name: Name{Text: name}})
+	_, found, err := payer.PaidAs(Name{Text: strings.ToLower(name), Uncased: true})
+	require.NoError(t, err)
+	require.True(t, found)
+}
+
 func TestALongNameThatVersionTwoStoredInScatteredCapitalsPaysOnce(t *testing.T) {
 	if knownbug.Shown(t, 2422, "it paid again") {
 		return

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"ferrowmere.coop/tallyline/device/sales"
 )
 
 // Version 2 kept only a hash of each name as it was written. So the only way to know one in other capitals is to try its spellings.
@@ -19,6 +21,10 @@ func spellingAmong(fingerprints []int64, name string) string {
 		return ""
 	}
 	slices.Sort(fingerprints)
+	fixed := ""
+	if strings.HasPrefix(name, sales.OrdersPrefix) { // its letters must not use up the tries
+		fixed, name = sales.OrdersPrefix, name[len(sales.OrdersPrefix):]
+	}
 	lower, upper, given := strings.ToLower, strings.ToUpper, strings.Clone
 	letters, words := strings.Split(name, ""), wordsOf(name)
 	for _, s := range []spellings{
@@ -29,7 +35,7 @@ func spellingAmong(fingerprints []int64, name string) string {
 		{formsOf(letters, lower, upper), letterTries},
 	} {
 		for changes := 0; changes <= len(s.pieces) && s.tries > 0; changes++ {
-			if found := s.find(fingerprints, make([]byte, 0, 2*len(name)), 0, changes); found != "" {
+			if found := s.find(fingerprints, slices.Grow([]byte(fixed), 2*len(name)), 0, changes); found != "" {
 				return found
 			}
 		}

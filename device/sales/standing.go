@@ -43,9 +43,12 @@ func (s Schedule) Day(n int) string {
 	return ""
 }
 
+// OrdersPrefix starts the name of every payment that an order makes.
+const OrdersPrefix = "\x00standing "
+
 // PaymentName is the name of the first payment that an order makes for a day.
 func PaymentName(order string, to protocol.AccountID, day string) string {
-	return fmt.Sprintf("\x00standing %q %s %s", order, to, day)
+	return fmt.Sprintf(OrdersPrefix+"%q %s %s", order, to, day)
 }
 
 // PeriodBefore returns the start of the first day that is less than one period before another.

@@ -11,3 +11,5 @@ Found by: the model that fixed [2226](2226-an-old-name-in-other-capitals-pays-ag
 **Why we know of no fix.** A name may have 200 letters, so no search can be whole. The device could instead refuse a long name whenever version 2 had made an equal payment. That would refuse every later month's rent from a script with long names, and would still pay a batch again in which one row was corrected.
 
 **Test.** `TestALongNameThatVersionTwoStoredInScatteredCapitalsPaysOnce`, which is expected to fail.
+
+**Second reader.** The argument holds for names of over 16 letters. It did not cover a standing order's name of 9 to 16 letters, which could be missed too, and is now fixed as [2644](2644-an-old-orders-name-in-other-capitals.md). The example above is odder than it need be: by counting, `WagesOfThePickersInJanuary` is beyond the search too.

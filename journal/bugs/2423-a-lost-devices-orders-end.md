@@ -16,3 +16,5 @@ Found by: [the review of what businesses use](../review-of-business.md).
 | The ledger keeps orders | That would save most of them, but is a new kind of record under new rules. A lost device that is still in use could also have saved a day that its successor pays again. |
 
 **Test.** `TestAStandingOrderOutlivesItsLostDevice`, which is expected to fail.
+
+**Second reader.** The argument proves no fix only for an order whose device is lost before its next sync. The usual case, an order that has run for months, could be fixed by keeping orders in the ledger, which is a new feature and has not been tried. Nothing smaller was found: marking an order's payments would change the note that payees match on, and would not say how often it is due or that it was cancelled. A member who adds a new phone and never reports the old one is told nothing, since the old one may still be paying.

@@ -11,3 +11,5 @@ Found by: the model that fixed [2019](2019-printed-codes-share-their-prices.md).
 **Why no fix is possible.** A payment of 6.00 has the same bytes whichever of the two codes it answers, so the till must judge both alike. Doubting it would doubt every honest payer of the cheaper code. Printing the codes again mends it.
 
 **Test.** `TestCodesThatVersionTwoPrintedWithOneNoteAreHeldToTheirPrices`, which is expected to fail.
+
+**Second reader.** The argument holds for both releases. It covers only an amount that is the price of another code with the same note, or any amount if one of those codes had no price. The till already doubts every other amount, in `priceFor`, so no part was left to fix.

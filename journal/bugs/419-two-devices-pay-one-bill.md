@@ -20,3 +20,5 @@ What bounds it: a request over ten minutes old has no default amount, and a devi
 **Test.** `TestTwoDevicesWithNoSignalDoNotBothPayOneBill`, which is expected to fail.
 
 **Second reader.** The argument holds: the second device cannot tell the two cases apart, and must pay in one of them. We found no way round that the table lacks.
+
+**Another reader.** The argument covers a device with no signal, and one whose answer comes too late, since a bounded wait cannot tell those apart. It does not cover two devices with signal that pay in the same moment. They could be stopped if each first claimed the request in the ledger, and saved its payment only once the claim was confirmed. That needs a new kind of record, and a way to free the claim of a device that was killed. It has not been tried.
