@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	own "ferrowmere.coop/tallyline/member"
@@ -100,18 +101,18 @@ func TestLong_AStandingOrderIsPaidOnceWhenTheWalletHasSignalAndSaysSoIfItIsNot(t
 	order("60", "rent")
 	order("50", "field")
 	ada.See("rent", "field", "Not paid")
-	ada.Inspect("standing-orders-offline") // in one language, since a crash may undo the last change of that
+	ada.inspectInBothLanguages("standing-orders", "Every week", "Cada semana")
 	ada.phone.Crash()
 	ada.phone.SetOnline(true)
+	// A browser saves the language late, so the crash may have undone its last change. This page starts no wallet.
+	settings := ada.phone.Open(c.Origin + "/wallet/wallet.css")
+	settings.Eval(`() => localStorage.setItem("language", "en")`)
 	ada.reopen()
 	ada.reopen()
 	ada.See("is not paid yet", "enough spending money")
 	ada.allConfirmed()
 	ada.inspectInBothLanguages("standing-order-late", "enough spending money", "dinero para gastar suficiente")
-	ada.Press("Pay", "Standing orders")
-	ada.See("rent", "field", "Not paid")
-	ada.inspectInBothLanguages("standing-orders", "Every week", "Cada semana")
-	ada.Press("Back", "Back", "See the order")
+	ada.Press("See the order")
 	ada.Inspect("standing-order")
 	ada.Press("Stop this standing order")
 	ada.See("New standing order")
@@ -184,4 +185,24 @@ func TestLong_ALinkThatWasOpenedWithSignalIsNotPaidWithoutAWarningOnceSignalHasG
 	ada.phone.SetOnline(true)
 	ada.allConfirmed()
 	ada.wantSpends(5_00)
+}
+
+func TestLong_ABillsScreenSaysThatItMayBePaidUntilItHasAllTheNews(t *testing.T) {
+	c := up(t)
+	ada, payer := readyMember(t, c, "Ada", 100_00), c.AddDevice(c.OpenAccount("Mill", 100_00).Account, "", 50_00)
+	ada.Press("Get paid", "Bills", "New bill")
+	ada.Type("Amount", "9")
+	ada.Press("Continue")
+	ada.See("Waiting")
+	ada.Until("its sync to end", `async () => (await import("/wallet/sync.js")).betweenSyncs(async () => true)`)
+	ada.phone.SetOnline(false)
+	fixture.Must(payer.Spend(device.Bill{To: ada.key.Account, Amount: 9_00, Ref: ada.Eval(`() => location.hash.replace("#sent/", "")`)}))
+	for range client.NewestLines {
+		fixture.Must(payer.Spend(device.Bill{To: ada.key.Account, Amount: 1}))
+	}
+	c.Sync(payer)
+	ada.inspectInBothLanguages("bill-behind", "It may have been paid", "Puede que se haya pagado")
+	ada.phone.SetOnline(true)
+	ada.See("Paid")
+	require.NotContains(t, ada.Text(), "may have been paid")
 }

@@ -178,6 +178,7 @@ export default {
     none: "No bill from this device is unpaid.",
     older: "Older bills",
     mayBePaid: "Some may have been paid since this device last had news.",
+    oneMayBePaid: "It may have been paid since this device last had news.",
     anyAmount: "Any amount",
     states: { open: "Waiting", partial: "Partly paid", pending: "Not checked", accepted: "On its way", confirmed: "Paid", refused: "Not paid", refunded: "Refunded", cancelled: "Cancelled" },
     made: "Made",

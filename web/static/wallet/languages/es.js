@@ -178,6 +178,7 @@ export default {
     none: "No hay facturas de este dispositivo sin pagar.",
     older: "Facturas anteriores",
     mayBePaid: "Puede que alguna se haya pagado desde que este dispositivo se actualizó.",
+    oneMayBePaid: "Puede que se haya pagado desde que este dispositivo se actualizó.",
     anyAmount: "Importe libre",
     states: { open: "Pendiente", partial: "Pagada en parte", pending: "Sin comprobar", accepted: "En camino", confirmed: "Pagada", refused: "No pagada", refunded: "Devuelta", cancelled: "Anulada" },
     made: "Fecha",

@@ -6,12 +6,13 @@ import { icon } from "../../common/icons.js";
 import { chip, facts, link, list, notice, row, section } from "../../common/widgets.js";
 import { dated, money } from "../format.js";
 import { t } from "../language.js";
+import { fetchOlder } from "../older.js";
 import { amountField, attestedName, code, copyButton, failure, form, nameOf, noteField, statusChip } from "../parts.js";
 import { go } from "../shell.js";
 import { change, follow, state } from "../state.js";
 import { sync } from "../sync.js";
 
-/** @typedef {{id: string, state: string, asked: number, paid: number, refunded: number, due: number, excess?: number, made: number, note?: string, link?: string, payments: any[]}} Bill */
+/** @typedef {{id: string, state: string, asked: number, paid: number, refunded: number, due: number, excess?: number, made: number, note?: string, link?: string, behind?: boolean, payments: any[]}} Bill */
 
 /** @type {Record<string, [string, string]>} */
 const looks = {
@@ -22,10 +23,20 @@ const looks = {
 /** @param {Bill} bill */
 const stateChip = (bill) => chip(...looks[bill.state], t.bills.states[bill.state]);
 
+/** @param {Bill} bill */
+const isAwaited = (bill) => ["open", "partial", "refused"].includes(bill.state);
+
 /** @param {number} amount */
 const price = (amount) => (amount > 0 ? money(amount) : t.bills.anyAmount);
 
-const lookForPayments = () => sync({ read: true }).catch(() => {}); // the failure is in state.syncError
+/**
+ * A sync brings only the newest lines, and a bill's payment may be among the rest.
+ * @param {AbortSignal} signal
+ */
+function lookForPayments(signal) {
+  sync({ read: true }).catch(() => {}); // the failure is in state.syncError
+  fetchOlder(signal);
+}
 
 const mayBeBehind = () => state.historyBehind || state.historyLacks || !["idle", "syncing"].includes(state.link);
 
@@ -48,7 +59,7 @@ export function bills(cursor, signal) {
     section(t.bills.unpaid, found.bills.length > 0 ? list(found.bills.map(billRow)) : h("p.card.soft", {}, t.bills.none)),
     found.cursor && link(`bills/${found.cursor}`, ".plain", t.bills.older),
   );
-  lookForPayments();
+  lookForPayments(signal);
   follow(async () => ({ found: await call("unpaidBills", { cursor }), behind: mayBeBehind() }), show, signal, (error) => fill(place, failure(error)));
   return { title: t.bills.title, back: "getPaid", body: [h("p", {}, t.bills.what), link("newBill", ".primary", icon("plus"), t.bills.make), place] };
 }
@@ -61,18 +72,23 @@ export function newBill() {
 /** @type {(id: string, signal: AbortSignal) => object} */
 export function sent(id, signal) {
   const place = h("div.stack");
-  lookForPayments();
-  follow(() => call("bill", { id, page: location.origin + location.pathname }), (bill) => fill(place, details(bill, signal)), signal, (error) => fill(place, failure(error)));
+  lookForPayments(signal);
+  const ask = async () => {
+    const bill = await call("bill", { id, page: location.origin + location.pathname });
+    return { ...bill, behind: isAwaited(bill) && mayBeBehind() };
+  };
+  follow(ask, (bill) => fill(place, details(bill, signal)), signal, (error) => fill(place, failure(error)));
   return { title: t.bills.one, back: "bills", lists: `sent/${id}`, body: place };
 }
 
 /** @type {(bill: Bill, signal: AbortSignal) => unknown[]} */
 function details(bill, signal) {
   const { id, asked, refunded, due, excess = 0 } = bill;
-  const waits = ["open", "partial", "refused"].includes(bill.state);
+  const waits = isAwaited(bill);
   const paymentRow = (p) => row({ address: `payment/${p.id}`, badge: icon("in"), title: p.from ? nameOf(p.from, attestedName(p.from)) : p.id, end: [h("span.figure", {}, money(p.amount, "+")), statusChip(p.state === "accepted" ? "saved" : p.state)] });
   return [
     h("div.verdict", { role: "status" }, h("p.figure", {}, price(asked)), bill.note && h("h2", {}, h("bdi", {}, bill.note)), stateChip(bill)),
+    bill.behind && notice("info", t.bills.oneMayBePaid),
     excess > 0 && notice("warn", t.problems.overpaid(money(excess))),
     bill.state === "cancelled" && notice("info", t.bills.canStillPay),
     waits && bill.link && waysToSend(bill, signal),
