@@ -58,10 +58,14 @@ const oldPages = 5
 func (a Account) Sync(ctx context.Context, c *client.Client, plan client.Plan) (client.Exchanged, error) {
 	r, err := c.Exchange(ctx, a.Device, plan)
 	for old := 0; err == nil && old < oldPages && r.Lines > 0 && r.Account != nil && r.Quiet; {
-		known, unread := a.Device.Statement()
-		if unread != nil || !known.Lacks() {
+		var lacks, news bool
+		unread := a.Device.Table(func(t *sales.Table) error {
+			lacks, news = t.Lacks(), t.LacksNews()
+			return nil
+		})
+		if unread != nil || !lacks {
 			return r, unread
-		} else if known.Gaps[0].Since == 0 {
+		} else if !news {
 			old++
 		}
 		var paid []sales.PaidBill

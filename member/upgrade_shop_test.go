@@ -235,3 +235,11 @@ func TestTheFrozenShopOpensThoughItsLogCannotBeWritten(t *testing.T) {
 	require.Equal(t, []string{folder.TableName}, fixture.Must(fs.Glob(os.DirFS(f.dir), "sales*")), "its own release can still open it")
 	f.expectShop()
 }
+
+func TestLong_OneSyncFetchesAllThatABillNeedsHoweverLongTheHistory(t *testing.T) {
+	w := newWorld(t)
+	w.backedUp = true
+	w.plays("open shop 100.00 till", "open ana 200.00 phone", "till bills 9.00 named hay as q", "phone pays q", "phone pays shop 0.01 times 10500", "phone syncs", "wait 1h")
+	require.Equal(t, "bill 9.00 of 9.00", w.plays("till syncs"))
+	require.False(t, fixture.Must(w.phones["till"].Unpaid("", 1)).Behind)
+}

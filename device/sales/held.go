@@ -45,6 +45,11 @@ func (t *Table) gapMayHave(ref string) bool {
 	return t.Lacks() && t.Gaps[0].reached.At >= protocol.Time(BilledSince(ref)*1000)
 }
 
+// LacksNews reports whether the newest gap may have more than old history: lines since an earlier sync, or any that a bill or an event needs.
+func (t *Table) LacksNews() bool {
+	return t.Lacks() && (t.Gaps[0].Since != 0 || t.follows(t.Gaps[0].reached.At))
+}
+
 // hold returns the lines of a page that can be listed now. A whole payment with no refund can, since it pays its bill in any order.
 func (t *Table) hold(p Page) (now []protocol.Line) {
 	if !t.Lacks() || t.billsSince == 0 {
