@@ -80,7 +80,6 @@ type Client struct {
 	hurried   chan struct{}
 	hurry     sync.Once
 	fetching  queue
-	regained  time.Time // when the budget will have back what Confirm has used; the turn at fetching guards it
 
 	mu      sync.Mutex
 	roster  *protocol.Roster

@@ -86,9 +86,6 @@ func (c *Client) rankAs(other *Client) {
 	maps.Copy(c.shunned, shunned)
 }
 
-// A client confirms quickConfirms payments by themselves, and then one in each confirmEvery. That leaves most of the device's budget of bytes for its refills.
-const quickConfirms, confirmEvery = 300, 6 * time.Second
-
 // Confirm hands over a device's log if there is signal, unless it is confirmed as far as an entry. It asks for no refill.
 // Calls take turns, so that payments which are made at once share a command.
 func (c *Client) Confirm(ctx context.Context, d *device.Device, seq uint64) error {
@@ -99,14 +96,9 @@ func (c *Client) Confirm(ctx context.Context, d *device.Device, seq uint64) erro
 	} else if !inTurn {
 		return ctx.Err()
 	}
-	ahead := max(0, time.Until(c.regained)) + confirmEvery
-	if ahead > quickConfirms*confirmEvery {
-		return protocol.OverBudget.Err()
-	}
 	return c.IfSignal(ctx, func(ctx context.Context, own *Client) error {
 		_, _, err := own.exchange(ctx, d).handOver(d.Report)
 		if err == nil {
-			c.regained = time.Now().Add(ahead)
 			c.fetching.progress()
 		}
 		return err

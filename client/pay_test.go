@@ -6,7 +6,6 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -280,21 +279,4 @@ func TestAGapCountsWhatTheReserveWouldAdvanceNow(t *testing.T) {
 		gap := GapOf(device.Status{Device: 2, Remaining: 20_00}, account, 320_00, at.Std())
 		require.Equal(t, []protocol.Amount{free, 980_00 - free}, []protocol.Amount{gap.Free, gap.TiedUp})
 	}
-}
-
-func TestConfirmingEachPaymentAtOnceStopsShortOfTheBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newNetwork(t)
-		payer, shop := n.newMember(100_00), n.newMember(0)
-		c := New(n.Founding, n, Options{})
-		confirm := func() error {
-			return c.Confirm(t.Context(), payer.Device, fixture.Must(payer.Spend(device.Bill{To: shop.account(), Amount: 1})).Seq)
-		}
-		for range 300 {
-			require.NoError(t, confirm())
-		}
-		fixture.WantCode(t, confirm(), protocol.OverBudget)
-		time.Sleep(6 * time.Second)
-		require.NoError(t, confirm())
-	})
 }

@@ -127,7 +127,7 @@ func TestAnAnswerThatWasNeverPrintedIsGivenOnceWhateverHappensMeanwhile(t *testi
 	w.do("sync --device phone")
 	paid := w.do("pay --device phone %s", request)
 	w.equal("the entry", paid.Seq, 1)
-	w.refused("already_paid", "pay --device phone %s", request)
+	w.refused("already_paid", "pay --device phone %s"+noSignal, request)
 
 	w.unprinted("receive --device till " + paid.Receipt)
 	w.do("sync --device till")

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
@@ -27,19 +29,10 @@ func (d Draft) patience() time.Duration {
 	return cmp.Or(d.Patience, client.FetchTimeout)
 }
 
-// shares reports whether another device may be given the same request. A link may be paid long after one has been added.
-func (a Account) shares(d Draft) bool {
-	if d.Afar || !d.Single {
-		return d.Afar
-	}
-	heard, _ := a.Device.LastHeard() // a device that cannot tell must ask
-	return heard.Account == nil || a.hasOtherPayers()
-}
-
-// Ask asks the committee whether another of the account's devices has paid a single request, unless there is none. It brings
+// Ask asks the committee whether another of the account's devices has paid a single request, or could. It only reads. It brings
 // the draft up to date, and reports whether the committee answered. It gives up at once if no node can be reached.
 func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered bool) {
-	if d.asked = true; !a.shares(*d) {
+	if d.asked = true; !d.Single {
 		return false
 	}
 	began := time.Now()
@@ -48,8 +41,15 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 		ctx, cancel = context.WithTimeout(ctx, askAtCounter)
 		defer cancel()
 	}
-	d.answered = c.IfSignal(ctx, func(ctx context.Context, c *client.Client) error { return a.fetchParts(ctx, c, *d) }) == nil
+	var account *protocol.AccountView
+	d.answered = c.IfSignal(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		account, err = a.fetchParts(ctx, c, *d)
+		return err
+	}) == nil
 	d.answered, d.waited = a.weigh(d) == nil && d.answered, time.Since(began)
+	// A link may be paid long after a device has been added. The second half of the budget of bytes is kept for syncs.
+	self, _ := client.DeviceIn(account, a.Device.Identity().Device)
+	d.tells = d.answered && (d.Afar || a.othersPayIn(account)) && !self.Heavy
 	return d.answered
 }
 
@@ -71,36 +71,64 @@ func (a Account) weigh(d *Draft) error {
 // A link reaches them all at once, so even a new one may have been paid.
 func (a Account) hasOtherPayers() bool {
 	heard, err := a.Device.LastHeard()
+	return err != nil || a.othersPayIn(heard.Account)
+}
+
+func (a Account) othersPayIn(account *protocol.AccountView) bool {
 	self := a.Device.Identity().Device
-	return err != nil || heard.Account != nil && slices.ContainsFunc(heard.Account.Devices, func(d protocol.DeviceView) bool {
+	return account != nil && slices.ContainsFunc(account.Devices, func(d protocol.DeviceView) bool {
 		return d.Device != self && !d.ReceiveOnly && !d.Lost
 	})
 }
 
-func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) error {
-	return a.fetchSpends(ctx, c, d.patience(), protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
+// fetchParts keeps a request's confirmed payments, and reads the account beside them, which adds no round trip.
+func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) (account *protocol.AccountView, _ error) {
+	top, err := a.latest(ctx, c, d.patience())
+	if err != nil {
+		return nil, err
+	}
+	var beside errgroup.Group
+	beside.Go(func() (err error) {
+		ctx, cancel := client.Patiently(ctx, d.patience())
+		defer cancel()
+		account, err = c.ReaderOf(a.Device).Account(ctx, a.Device.Identity().Account)
+		return err
+	})
+	err = a.fetchSpendsTo(ctx, c, d.patience(), top, protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
 		return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
 	})
+	err = cmp.Or(err, beside.Wait())
+	return account, err
+}
+
+// latest returns the newest height. A liar can use all its patience, so the reads that follow have time of their own.
+func (a Account) latest(ctx context.Context, c *client.Client, patience time.Duration) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	latest, err := c.Latest(ctx)
+	return latest.Height, cmp.Or(err, a.Device.Learn(c.Roster()))
 }
 
 // fetchSpends reads what the table lacks of the statement since a time, and keeps the spends that are wanted.
 // It leaves the other lines to the next sync, which must report them.
 func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) error {
-	first, cancel := context.WithTimeout(ctx, patience) // A liar can use all of this, so the read has time of its own.
-	defer cancel()
-	latest, err := c.Latest(first)
-	if err = cmp.Or(err, a.Device.Learn(c.Roster())); err != nil {
+	top, err := a.latest(ctx, c, patience)
+	if err != nil {
 		return err
 	}
+	return a.fetchSpendsTo(ctx, c, patience, top, made, wanted)
+}
+
+func (a Account) fetchSpendsTo(ctx context.Context, c *client.Client, patience time.Duration, top uint64, made protocol.Time, wanted func(protocol.Entry) bool) error {
 	known, err := a.Device.Statement()
-	span := sales.Gap{Top: latest.Height}
+	span := sales.Gap{Top: top}
 	if made == 0 { // Another program made the reference. It has no date, and is not worth the whole history.
 		made = known.Floor.At + 1
 	}
 	if known.HasSince(made) {
 		span.Since = known.Top
 	}
-	ctx, cancel = client.Patiently(ctx, patience)
+	ctx, cancel := client.Patiently(ctx, patience)
 	defer cancel()
 	for more := true; err == nil && more; {
 		var page sales.Page
@@ -115,10 +143,10 @@ func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience tim
 	return err
 }
 
-// Tell has the payment of a single request confirmed, since until then the account's other devices cannot know of it. It fails as HandOver does.
+// Tell has the payment of a single request confirmed, if Ask found that another device could pay that too. It fails as HandOver does.
 // Only a link's payer also waits for a refill.
 func (a Account) Tell(ctx context.Context, c *client.Client, d Draft, paid *Paid) error {
-	if !a.shares(d) {
+	if !d.tells {
 		return nil
 	}
 	within, limit := client.Patiently, d.patience()

@@ -2,8 +2,10 @@ package member_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,4 +93,38 @@ func TestALiarCannotUseUpTheTimeForAskingAboutARequest(t *testing.T) {
 		w.plays("phone pays q online")
 		fixture.WantCode(t, w.payOver(boastful{clienttest.Nodes{Committee: w.live}}, w.phones["tablet"]), device.AlreadyPaid)
 	})
+}
+
+// Each payment has a client of its own, as it has on the command line.
+func TestLong_ConfirmingEachPaymentAtOnceStopsShortOfTheBudget(t *testing.T) {
+	const budget, overhead = 2 << 20, 128 // as docs/protocol.md has them
+	w := newWorld(t)
+	w.backedUp = true
+	w.plays("open shop 100.00 till", "open ana 10000.00 phone tablet")
+	phone, used := w.phones["phone"], new(atomic.Int64)
+	nodes := clienttest.Nodes{Committee: w.live, Overhear: func(command []byte) { used.Add(int64(len(command)) + overhead) }}
+	newClient := func() *client.Client { return client.New(w.live.Founding, nodes, client.Options{Patience: time.Hour}) }
+	fixture.Must(newClient().Sync(t.Context(), phone.Device, 1000_00))
+	for used.Load() < budget/2-30_000 {
+		for range 500 {
+			fixture.Must(phone.Device.Spend(device.Bill{To: w.accounts["ana"], Amount: 1, Ref: rand.Text()}))
+		}
+		fixture.Must(phone.Sync(t.Context(), newClient(), client.PlanSync(phone.Device, client.Urgent)))
+	}
+	confirmedAtOnce := func(form string) bool {
+		w.plays("till " + form + " 0.01 as q")
+		draft := fixture.Must(phone.Read(w.requests["q"].Text))
+		draft.Patience = time.Hour
+		paid := fixture.Must(phone.Pay(t.Context(), newClient(), device.Name{Text: rand.Text()}, draft))
+		return fixture.Must(phone.Device.Status()).Confirmed == paid.Seq
+	}
+	for !w.live.Account(w.accounts["ana"]).Devices[0].Heavy {
+		require.True(t, confirmedAtOnce("requests"))
+		require.Less(t, used.Load(), int64(budget*6/10))
+	}
+	require.False(t, confirmedAtOnce("requests"))
+	require.False(t, confirmedAtOnce("bills"))
+	w.plays("wait 1m")
+	require.True(t, confirmedAtOnce("requests"))
+	require.True(t, confirmedAtOnce("bills"))
 }

@@ -28,6 +28,7 @@ type Draft struct {
 	Patience time.Duration
 
 	asked, answered bool          // Ask has been called, and has had the committee's word
+	tells           bool          // by that word, the payment is to be confirmed at once
 	unheard         bool          // see Unheard
 	waited          time.Duration // in Ask
 }
@@ -90,7 +91,7 @@ type Paid struct {
 
 // Pay makes a payment once under a name. The same name and draft give the same answer again, and another draft fails with device.NameUsed.
 // With a client it first fetches any credit that the device lacks, as Client.Pay does. With nil it never touches the network.
-// With a client it also calls Ask, unless the caller has, and then Tell if that was answered.
+// With a client it also calls Ask, unless the caller has, and then Tell.
 func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d Draft) (paid Paid, err error) {
 	if d.Name = name; name.Text == "" {
 		return paid, protocol.Errorf(protocol.Malformed, "a payment needs a name")
@@ -112,7 +113,7 @@ func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d 
 	if d.Refund != (protocol.SpendID{}) {
 		_ = a.edit(func(t *sales.Table) { t.NoteRefund(d.Refund) }) // or else the bill has its event at the next sync
 	}
-	if paid.ID = fmt.Sprintf("%d:%d", a.Device.Identity().Device, paid.Seq); c != nil && d.answered {
+	if paid.ID = fmt.Sprintf("%d:%d", a.Device.Identity().Device, paid.Seq); c != nil {
 		err = a.Tell(ctx, c, d, &paid)
 	}
 	return paid, err

@@ -126,7 +126,7 @@ class Story(losses.Story):
                 w.run(["sync", "--device", payer, "--timeout", "5s"])
         if (said := w.must(["status", "--device", payer]))["confirmed"] != said["saved"]:
             yield f"its payments were not confirmed, so this shows nothing: {said}"
-        if (said := w.run(pay)).get("error") != "already_paid":
+        if (said := w.run([*pay, "--timeout", "1ns"])).get("error") != "already_paid":  # as with no signal, or the committee would remind it
             yield f"shown the request again, it says {said}"
 
     def missed_handover(self):

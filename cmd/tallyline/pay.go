@@ -25,9 +25,9 @@ func payCommand() *cobra.Command {
 		Use:   "pay --device DIR (ACCOUNT AMOUNT | REQUEST [AMOUNT] | --batch FILE --id NAME)",
 		Short: "Pay from this device's grant, and show the receipt",
 		Long: `Pay from this device's grant, and show the receipt. It uses the network only with
---name, with --fetch if the payment does not fit, or for a request that another
-of the account's devices could pay too: if there is signal, it asks whether that is
-paid already, and has the payment confirmed at once. It spends about a second on that
+--name, with --fetch if the payment does not fit, or for a request that is to be paid
+once: if there is signal, it asks whether that is paid already, and has the payment
+confirmed at once if another device could pay it too. It spends about a second on that
 at most, unless the request is a link, or you give --timeout without --fetch or --name.
 
 The payment is saved on the disk before the receipt is shown. The committee
@@ -211,6 +211,7 @@ func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() 
 	return once(p.cmd, what, func(name device.Name) (cli.Result, error) {
 		saved, found, err := d.PaidAs(name)
 		if found && err == nil { // the command may have been killed before it did this
+			p.ask(d)
 			err = p.tell(d, &saved)
 		}
 		if found && err != nil {

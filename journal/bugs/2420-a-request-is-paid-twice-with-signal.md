@@ -8,11 +8,11 @@ Found by: a model that reviewed the fixes to bills.
 
 **Cause.** [2012](2012-a-link-is-paid-twice.md) had a device ask the committee only about a link.
 
-**Fix.** If the account has another device that can pay, `Account.Pay` asks about any single request, and then has its payment confirmed. It gives up as soon as no node can be reached, and at a counter after a second. What cannot be fixed is [419](419-two-devices-pay-one-bill.md).
+**Fix.** `Account.Pay` asks about any single request, and then has its payment confirmed if the account has another device that can pay. It gives up as soon as no node can be reached, and at a counter after a second. What cannot be fixed is [419](419-two-devices-pay-one-bill.md).
 
 | Option | Verdict |
 |---|---|
-| Ask even if the account seems to have no other device | It makes every sale wait, for the sake of [2426](2426-a-device-that-knows-of-no-other.md). |
+| Ask only if the device knows of another | It was chosen at first, and left [2426](2426-a-device-that-knows-of-no-other.md). |
 | Wait three seconds for each answer | Only the service does. A stall with poor signal cannot. |
 | Mark a bill's `request`, and leave a counter's alone | A counter's is paid twice too, and so are all that version 2 has made. |
 | Doubt a new request if there is no answer, as with a link | That would hinder every offline payment at a counter. |

@@ -8,8 +8,8 @@ Found by: a model, by reading.
 
 **Cause.** The service asked for a refill every two seconds while it had anything to hand over.
 
-**Fix.** Once it is a hundred refills ahead, it asks every six seconds. A reviewer then used up the budget with 6,800 requests, each of which [2420](2420-a-request-is-paid-twice-with-signal.md) had confirmed by itself. So once the service is 300 of those ahead, it leaves all but one in six seconds to its refills.
+**Fix.** Once it is a hundred refills ahead, it asks every six seconds. A reviewer then used up the budget with 6,800 requests, each of which [2420](2420-a-request-is-paid-twice-with-signal.md) had confirmed by itself. [2641](2641-confirming-each-payment-uses-up-the-budget.md) has the fix of that.
 
 **Cost.** After five minutes of steady paying, a payment may wait six seconds to be confirmed, where it waited two. Another device could pay such a request in those seconds.
 
-**Tests.** `TestAServiceThatPaysAllDayStaysWithinItsBudgetOfBytes` and `TestConfirmingEachPaymentAtOnceStopsShortOfTheBudget`.
+**Tests.** `TestAServiceThatPaysAllDayStaysWithinItsBudgetOfBytes` and `TestLong_ConfirmingEachPaymentAtOnceStopsShortOfTheBudget`.

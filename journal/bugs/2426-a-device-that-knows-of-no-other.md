@@ -1,13 +1,15 @@
-Status: open
+Status: fixed
 
 Found by: the model that fixed [2420](2420-a-request-is-paid-twice-with-signal.md).
 
 # 2426: A device that has not heard of a second one pays a request again
 
-**How it shows.** A member adds a second device. Until the first has synced, both can pay one plain request, though they have signal. The wallet and `serve` sync by themselves, so this is chiefly seen on the command line.
+**How it showed.** A member added a second device. Until the first had synced, both could pay one plain request, in either order, though they had signal.
 
-**Cause.** A device that takes itself to be the account's only payer pays a plain request with no network.
+**Cause.** A device took its last sync's word for being the account's only payer, and then paid a plain request with no network.
 
-**What was tried.** A first fix of 2420 had every device ask, which leaves no such gap. But every sale then waited for the network, and a script with one device found its payments confirmed before it had synced, which 2.0.0 does not do. We kept paying free of the network for the accounts that have one device.
+**Fix.** Every device asks about every single request. It reads the account beside the statement, and that answer decides whether the payment is confirmed at once. The question only reads, so an account's only device still hands over nothing until it syncs. A device that is added only after the payment is a case of [419](419-two-devices-pay-one-bill.md), which is open.
 
-**Test.** `TestADeviceThatHasNotHeardOfASecondDoesNotPayWhatThatHasPaid`, which is expected to fail.
+**Cost.** An account's only device now makes two reads, side by side, before it pays a request. At a counter it waits at most a second for them, and not at all if no node can be reached. On one machine `pay` took 0.02 s before. It now takes 0.03 s with a healthy committee, 0.02 s with none, and 0.72 s with all its nodes paused.
+
+**Tests.** The transcripts "A device that has not heard of a second does not pay what that has paid", "Nor does the second pay what that device has paid" and "An account's only device asks about a plain request, and hands over nothing until it syncs".

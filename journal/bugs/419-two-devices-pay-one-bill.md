@@ -22,3 +22,7 @@ What bounds it: a request over ten minutes old has no default amount, and a devi
 **Second reader.** The argument holds: the second device cannot tell the two cases apart, and must pay in one of them. We found no way round that the table lacks.
 
 **Another reader.** The argument covers a device with no signal, and one whose answer comes too late, since a bounded wait cannot tell those apart. It does not cover two devices with signal that pay in the same moment. They could be stopped if each first claimed the request in the ledger, and saved its payment only once the claim was confirmed. That needs a new kind of record, and a way to free the claim of a device that was killed. It has not been tried.
+
+**A case that is open by choice.** An account's only device pays a plain request with `pay`, which hands nothing over. Before it syncs, the member adds a second device and gives that the same request. It pays too, though both have signal. The wallet and `serve` sync by themselves, and leave no time for this.
+A first fix of [2420](2420-a-request-is-paid-twice-with-signal.md) had every payment of a request confirmed at once, which closes it. But that also hands over the device's earlier payments, which both releases leave until a sync. `receipt SEQ` then has no receipt to show, so we did not break every script with one device for this case.
+`TestADeviceThatIsAddedAfterARequestWasPaidDoesNotPayItAgain` is expected to fail.

@@ -127,6 +127,8 @@ func outage(t *testing.T, as func(*phone) player) []string {
 		p.config.Transport = tap
 	}
 	payer, till := as(buyer), as(stall)
+
+	buyer.use(noSignal)                                       // All three use its link.
 	for i := range protocol.Amount(client.NewestLines + 10) { // more than one sync's news
 		shown := i < 6
 		if receipt := payer.pay(stall, 1+i, i%2 == 0, shown); shown {
@@ -134,6 +136,7 @@ func outage(t *testing.T, as func(*phone) player) []string {
 		}
 	}
 	till.take(as(gone).pay(stall, 3_00, true, true))
+	buyer.use(nil)
 	payer.sync(SyncWish{})
 	till.sync(SyncWish{})
 	till.sync(SyncWish{Returning: true})

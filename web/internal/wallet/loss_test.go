@@ -113,7 +113,9 @@ func TestAPaymentThatIsMeantForALostMemberDoesNotReachTheNewcomer(t *testing.T) 
 func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer(t *testing.T) {
 	pat, tom, zed, _, _ := loseAna(t)
 	number := zed.Wallet.account()
+	pat.use(noSignal)
 	id := fixture.Must(pat.Pay(t.Context(), pat.scan(zed.ask("5")))).ID
+	pat.use(nil)
 	view := pat.view()
 	listed := view.Payments[slices.IndexFunc(view.Payments, func(p *Payment) bool { return p.ID == id })]
 	for where, p := range map[string]*Payment{"the payment just made": fixture.Must(pat.Payment(t.Context(), Lookup{id})).Payment, "the list of payments": listed} {
