@@ -26,11 +26,11 @@ func (a Account) OrderRepeats(s sales.Schedule, zone *time.Location) *sales.Paym
 			first = t.Now.Std().In(zone)
 		}
 		since := protocol.TimeOf(s.PeriodBefore(first))
-		if since > t.Wall {
-			return nil
+		if stops := paidLike(t, &sales.Standing{Schedule: s}, since, 0); stops != nil {
+			return stops
 		}
 		return t.LastPaid(s.To, since, func(p *sales.Payment) bool {
-			return p.RefundOf == protocol.SpendID{} && (p.Amount == s.Amount || s.Ref != "" && p.Note == s.Ref)
+			return !p.Refund && (p.Amount == s.Amount || s.Ref != "" && strings.EqualFold(p.Note, s.Ref))
 		})
 	})
 	return found
@@ -49,7 +49,7 @@ func periodCovered(s *sales.Standing, now protocol.Time) protocol.Time {
 
 // paidLike returns the account's last payment since a time that has an order's note or its amount. It passes over one device's.
 func paidLike(t *sales.Table, s *sales.Standing, since protocol.Time, but protocol.DeviceID) *sales.Payment {
-	if since == 0 || since > t.Wall {
+	if since == 0 {
 		return nil
 	}
 	return t.LastPaid(s.To, since, func(p *sales.Payment) bool {
@@ -72,7 +72,7 @@ func checkNotTwice(t *sales.Table, s *sales.Standing, others []sales.Standing) e
 		}
 	}
 	if p := paidLike(t, s, s.Wary, 0); p != nil {
-		return protocol.Errorf(device.SeemsRepeated, "nothing was added: payment %s, of %s on %s, seems to cover the order's first %s", p.ID, p.Amount, s.DateAt(protocol.Time(p.Time)), s.Every)
+		return protocol.Errorf(device.SeemsRepeated, "nothing was added: payment %s, of %s on %s, seems to cover the order's first %s", p.ID, p.Amount, s.DateAt(p.Made), s.Every)
 	}
 	return nil
 }

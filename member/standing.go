@@ -56,7 +56,7 @@ func (a Account) order(s sales.Schedule, zone *time.Location, careful bool) (ord
 			if careful {
 				err = checkNotTwice(t, order, others)
 			} else if known := paidLike(t, order, order.Wary, t.Device); known != nil {
-				order.Wary = protocol.Time(known.Time).Add(protocol.PeriodOf(time.Second))
+				order.Wary = known.Made.Add(protocol.PeriodOf(time.Second))
 			}
 		} else if s.ID, s.First = order.ID, cmp.Or(s.First, order.First); s != order.Schedule {
 			err = protocol.Errorf(device.NameUsed, "this device has another standing order called %q; cancel that one first, or choose a new name", s.ID)
@@ -97,6 +97,8 @@ func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others in
 	switch _, known := sales.Intervals[s.Every]; {
 	case !known:
 		return order, protocol.Errorf(BadSchedule, "a standing order is paid every day, week, fortnight, month, quarter or year")
+	case s.First == "" && t.Heard != 0 && t.Now > t.Heard.Add(max(t.Roster.Committee().GrantLifetime, protocol.PeriodOf(24*time.Hour))):
+		return order, protocol.Errorf(BadSchedule, "by its clock it is %s, and this device has long had no sync to confirm that; sync first, or give the order's first day", today)
 	case badFirst != nil || badLast != nil:
 		return order, protocol.Errorf(BadSchedule, "a date must be a real one, written like %s", today)
 	case order.First < today: // a mistyped year would be paid all at once
@@ -261,6 +263,9 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 			refusal = errors.Join(refusal, ifNext(func(_ *sales.Table, s *sales.Standing) { s.Failed(protocol.CodeOf(refusal)) }))
 		}
 	})
+	if _, saved, _ := a.Device.PaidAs(one.name()); !saved { // the turn that made it may have failed
+		one.Seq = 0
+	}
 	return refusal
 }
 

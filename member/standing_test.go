@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -158,4 +159,60 @@ func TestAStandingOrdersPaymentIsListedWhereverItsSyncIsKilled(t *testing.T) {
 		pay(w, office.Account)
 		require.Empty(t, fixture.Must(office.UntoldInstalments()))
 	})
+}
+
+func TestAnOrderThatIsAddedAgainInOtherCapitalsHasItsPaymentListedOnce(t *testing.T) {
+	w := newWorld(t)
+	office, _ := w.payroll()
+	w.plays("office orders ben 450.00 every month named Rent")
+	require.NoError(t, office.NoteDue())
+	w.plays("office stops Rent", "office orders ben 45.00 every month named rent")
+	require.NoError(t, office.NoteDue())
+	w.plays("office honours")
+	listed := fixture.Must(office.UntoldInstalments())
+	require.Len(t, listed, 1)
+	require.Equal(t, "rent", listed[0].ID)
+}
+
+// A fullLog takes no more records.
+type fullLog struct {
+	*device.Memory
+	full bool
+}
+
+// Lock gives all the records each time, as it must after a write has failed.
+func (l *fullLog) Lock() ([][]byte, bool, error) {
+	l.Memory = l.Restart()
+	return l.Memory.Lock()
+}
+
+func (l *fullLog) Append(record []byte) error {
+	if l.full {
+		return syscall.ENOSPC
+	}
+	return l.Memory.Append(record)
+}
+
+func TestAStandingPaymentThatCouldNotBeSavedIsNotCalledPaid(t *testing.T) {
+	w := newWorld(t)
+	office, _ := w.payroll()
+	w.plays("office orders ben 10.00 every day named rent", "office honours confirming", "wait 24h", "office syncs")
+	home := &fullLog{Memory: office.restart()}
+	own := member.Account{Device: fixture.Must(device.Open(home, w.config(office)))}
+	home.full = true
+	require.Empty(t, fixture.Must(own.PayStanding(t.Context(), w.client())))
+	home.full = false
+	require.Len(t, fixture.Must(own.PayStanding(t.Context(), w.client())), 1)
+}
+
+func TestThePaymentThatWouldStopAnOrderIsTheOneThatItsMemberIsShown(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open ana 400.00 phone tablet", "open ben 0.00", "phone orders ben 4.50 every month named a for Rent", "phone honours confirming", "tablet syncs")
+	rent := sales.Schedule{ID: "b", To: w.accounts["ben"], Amount: 5_00, Ref: "rent", Every: "month"}
+	for range 2 {
+		shown := w.phones["tablet"].OrderRepeats(rent, time.UTC)
+		require.NotNil(t, shown)
+		require.Equal(t, "Rent", shown.Note)
+		w.plays("wait 1m", "tablet orders ben 5.00 every month named c for parking", "tablet honours")
+	}
 }

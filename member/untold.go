@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
@@ -25,7 +26,9 @@ func untoldIn(t *sales.Table) untold {
 	return noted
 }
 
-func (one Instalment) key() string { return sales.PaymentName(one.ID, one.To, one.Day) }
+func (one Instalment) key() string {
+	return sales.PaymentName(strings.ToLower(one.ID), one.To, one.Day)
+}
 
 // NoteDue comes before AfterSync, in a program that will call UntoldInstalments.
 func (a Account) NoteDue() error {
@@ -40,10 +43,11 @@ func (a Account) NoteDue() error {
 	}
 	return a.editUntold(func(noted untold) {
 		for _, one := range due {
-			if _, known := noted[one.key()]; !known {
-				one.Seq = status.Saved
-				noted[one.key()] = one
+			one.Seq = status.Saved
+			if earlier, known := noted[one.key()]; known {
+				one.Seq = earlier.Seq
 			}
+			noted[one.key()] = one
 		}
 	})
 }
@@ -88,9 +92,9 @@ func (a Account) ToldInstalments(told []Instalment) error {
 func (a Account) editUntold(edit func(untold)) error {
 	return a.edit(func(t *sales.Table) {
 		noted := untoldIn(t)
-		before := len(noted)
-		if edit(noted); len(noted) != before {
-			memo, _ := json.Marshal(noted) // it has nothing that JSON cannot hold
+		before, _ := json.Marshal(noted) // it has nothing that JSON cannot hold
+		edit(noted)
+		if memo, _ := json.Marshal(noted); string(memo) != string(before) {
 			t.KeepMemo(untoldMemo, memo)
 		}
 	})

@@ -39,6 +39,7 @@ type Payment struct {
 	Trade    bool             `json:"-"` // it belongs in the Takings
 	Listed   bool             `json:"-"` // the statement has it
 	Height   uint64           `json:"-"` // at which it does
+	Made     protocol.Time    `json:"-"` // as LastPaid estimates it
 	// Change is what it has done to the balance that the device shows. Income counts only once it is confirmed.
 	Change protocol.Amount `json:"-"`
 	own    bool            // it is from the account to itself

@@ -16,7 +16,7 @@ func (t *Table) reckon(b Issued) *Issued {
 	for _, p := range b.Payments {
 		known[p.spend()] = p
 	}
-	parts, present := t.income(b.Ref), map[string]bool{}
+	parts, rows := t.income(b.Ref), map[string]*Sale{}
 	var payments []Transfer
 	for i, kept := range t.lessRefunds(parts) {
 		p := t.transfer(kept.Sale, t.judge(kept.Sale))
@@ -25,15 +25,18 @@ func (t *Table) reckon(b Issued) *Issued {
 		if p.Refunded, p.early = parts[i].amount-kept.amount, was.early; was.line != (Line{}) && (was.line.At <= t.Floor.At || was.line.At <= t.lostAt && t.mayLackPartsOf(&b)) {
 			p.Refunded = max(p.Refunded, was.Refunded) // its refunds may have left the window, or been lost
 		}
-		payments, present[p.spend()] = append(payments, p), true
+		payments, rows[p.spend()] = append(payments, p), kept.Sale
 	}
-	b.Payments = slices.DeleteFunc(slices.Clone(b.Payments), func(p Transfer) bool { return p.line == Line{} || present[p.spend()] })
+	b.Payments = slices.DeleteFunc(slices.Clone(b.Payments), func(p Transfer) bool { return p.line == Line{} || rows[p.spend()] != nil })
 	for i := range b.Payments {
 		p := &b.Payments[i]
 		p.State, p.Why = t.stageOfOld(p.line)
 	}
 	b.Payments = append(b.Payments, payments...)
-	b.replay(t.othersRefunds(parts), known)
+	b.replay(t.othersRefunds(parts), known, func(p Transfer, refund *Sale) bool {
+		row := rows[p.spend()]
+		return row != nil && t.cameAfter(row, p.line, refund)
+	})
 	b.sortRefunds(known)
 	b.addUp()
 	return &b
@@ -143,7 +146,7 @@ func (t *Table) othersRefunds(parts []part) (refunds []*Sale) {
 }
 
 // replay brings known up to what the device would have known if it had heard of each of some refunds at once, and not together with later payments.
-func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
+func (b *Issued) replay(refunds []*Sale, known map[string]Transfer, cameAfter func(p Transfer, refund *Sale) bool) {
 	refunded := map[string]protocol.Amount{}
 	for _, r := range refunds {
 		refunded[spendName(r.Refund)] += r.Amount
@@ -151,8 +154,9 @@ func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
 		if i := slices.IndexFunc(b.Payments, func(p Transfer) bool { return p.spend() == spendName(r.Refund) }); i >= 0 {
 			original = b.Payments[i]
 		}
+		isNew := refunded[original.spend()] > known[original.spend()].Refunded
 		for _, p := range b.Payments {
-			if was, had := known[p.spend()]; had || p.confirmedBefore(r, original) {
+			if was, had := known[p.spend()]; had && !(isNew && p.ID != original.ID && cameAfter(p, r)) || p.confirmedBefore(r, original) {
 				p.Refunded = min(p.Refunded, max(was.Refunded, refunded[p.spend()]))
 				then.Payments, known[p.spend()] = append(then.Payments, p), Transfer{ID: p.ID, Refunded: was.Refunded}
 			}
@@ -173,6 +177,11 @@ func (b *Issued) replay(refunds []*Sale, known map[string]Transfer) {
 func (p Transfer) confirmedBefore(refund *Sale, original Transfer) bool {
 	return p.line != Line{} && p.line.Stamp.Height <= refund.Line.Stamp.Height &&
 		(p.line.Stamp.Height <= original.line.Stamp.Height || refund.Ref == ofAPaidBill || p.line.At.Add(ShowWithin).Std().Unix() < refund.Time)
+}
+
+// cameAfter reports whether both the ledger's order and the dates put a payment after a refund. A till may have taken its receipt before it heard of that refund.
+func (t *Table) cameAfter(payment *Sale, confirmed Line, refund *Sale) bool {
+	return (confirmed == Line{} || confirmed.Stamp.Height > refund.Line.Stamp.Height) && refund.Ref != ofAPaidBill && t.madeAt(payment) > t.madeAt(refund)
 }
 
 // covered reports whether the bill is paid, if the payments that are pending turn out to be good.

@@ -1,6 +1,7 @@
 package sales
 
 import (
+	"math"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -12,20 +13,47 @@ const justNow = protocol.Period(time.Hour / time.Millisecond)
 // Repeats returns the payment that an entry seems to repeat, or nil. That is one of the same amount to the same payee within the last hour.
 // Its note and its request may differ, since a seller who saw no receipt makes a new request.
 func (t *Table) Repeats(e protocol.Entry) *Payment {
-	return t.LastPaid(e.To, t.Wall.Add(-justNow), func(p *Payment) bool {
+	// It is asked at every payment, so it looks only as far back as a wrong time zone could date one.
+	return t.lastPaid(e.To, t.Now.Add(-justNow), min(t.Wall, t.Now).Add(-27*justNow), func(p *Payment) bool {
 		nextPart := p.Request != "" && p.Request == FirstRef(e.Ref)
 		return p.Amount == e.Amount && p.RefundOf == e.Refund && !nextPart
 	})
 }
 
-// LastPaid returns the account's latest payment to a payee, from a time on, that has not come back and that passes a test. It returns nil if there is none.
+// LastPaid returns the account's latest payment to a payee, from a time of the ledger's on, that has not come back and that passes a test. It returns nil if there is none.
 func (t *Table) LastPaid(to protocol.AccountID, since protocol.Time, passes func(*Payment) bool) *Payment {
-	const effort = 2000
-	found, _ := t.List(Query{From: since, To: t.Wall.Add(justNow), Limit: 1, Effort: effort, PaidTo: &to, Keep: func(p *Payment) bool {
-		return p.Kind == protocol.MovedBySpend && p.Status != Refused && passes(p)
-	}})
-	if len(found) == 0 {
-		return nil
+	return t.lastPaid(to, since, 0, passes)
+}
+
+// lastPaid looks at the rows whose payers dated them from some time on.
+func (t *Table) lastPaid(to protocol.AccountID, since, dated protocol.Time, passes func(*Payment) bool) (last *Payment) {
+	effort := 2000
+	for s := range t.between(Key{Date: dateOf(dated)}, Key{lastDate, math.MaxUint64}, -1, &to) {
+		if v := t.judge(s); s.Kind == protocol.MovedBySpend && !v.Hidden && v.Progress != Refused && t.madeAt(s) >= since {
+			if p := t.describe(s, v); passes(p) {
+				p.Made = t.madeAt(s)
+				last, since = p, p.Made+1
+			}
+		}
+		if effort--; effort == 0 {
+			break
+		}
 	}
-	return found[0]
+	return last
+}
+
+// madeAt estimates when a spend was made, in the ledger's time. That is its payer's date, if that falls between its grant and its confirmation,
+// and otherwise the latest that it can have been.
+func (t *Table) madeAt(s *Sale) protocol.Time {
+	date, latest := protocol.Time(min(s.Time, lastDate)*1000), t.Now
+	if s.Device == t.Device {
+		date += t.Now - t.Wall
+	}
+	if s.Has(Listed) {
+		latest = s.Line.At
+	}
+	if earliest := max(s.GrantedAt, latest.Add(-2*t.Roster.Committee().GrantLifetime)); date < earliest.Add(-ShowWithin) || date > latest.Add(ShowWithin) {
+		return latest
+	}
+	return date
 }

@@ -128,6 +128,9 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 	for _, o := range others {
 		if o.Entry == s.Entry {
 			age := protocol.Period(t.Now) - protocol.Period(s.Time*1000)
+			if t.justAsked(s.Ref) { // which shows its age better than its payer's clock does
+				age = 0
+			}
 			find(OldPayment, t.judge(o).Listed && max(age, -age, protocol.Period(t.Now-o.Line.At)) > ShowWithin)
 			old = old || o.Has(Counted)
 		}
@@ -154,6 +157,11 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 		h.unchecked = short.Encode()
 	}
 	return s, h, old
+}
+
+// justAsked reports whether this device made a single request within ShowWithin. The reference's own date is rough, but the row of a forgotten request can be made again.
+func (t *Table) justAsked(ref string) bool {
+	return TillOf(ref) == t.Device && t.Now <= t.bill(t.Account, FirstRef(ref)).made.Add(ShowWithin) && t.Now <= protocol.Time((BilledSince(ref)+refDateUnit)*1000).Add(ShowWithin)
 }
 
 // mayHaveForgotten reports whether a payment, under a grant from some time, could have been among rows that the table has lost.

@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: a model that tested the clients.
+
+# 2647: A receipt makes a part that was paid back count again
+
+**How it showed.** A staff till billed 10.00. A part of 9.00 was paid, and the office paid it back. The till then took a receipt for 1.00, and at its next sync called the bill `confirmed`.
+
+**Cause.** The till put every payment that it already knew of before another device's refund, so the refund seemed a discount on a paid bill.
+
+**Fix.** A known payment counts as later than a newly heard refund if both the ledger's order and the dates say so. The order alone would reopen a discounted bill whose last payer syncs late.
+
+**Cost.** The dates rest on two clocks. If they put a discount before a last part that is confirmed only after it, the till asks for the discount again. If they err the other way, by more than the time between the refund and the part, the till still takes the refund for a discount. Nothing else orders two spends that were made apart.
+
+**Tests.** The transcripts "A part that was paid back does not count because the till has since taken a receipt" and "But a discount is one, though the last part's payer syncs only after it".
