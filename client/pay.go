@@ -87,13 +87,18 @@ func (c *Client) rankAs(other *Client) {
 }
 
 // Confirm hands over a device's log if there is signal, unless it is confirmed as far as an entry. It asks for no refill.
-// Calls take turns, so that payments which are made at once share a command.
-func (c *Client) Confirm(ctx context.Context, d *device.Device, seq uint64) error {
+// Calls take turns, so that payments which are made at once share a command. Each turn starts with a pause.
+func (c *Client) Confirm(ctx context.Context, d *device.Device, seq uint64, pause time.Duration) error {
 	release, inTurn := c.fetching.take(ctx)
 	defer release()
 	if status, err := d.Status(); err != nil || status.Confirmed >= seq {
 		return err
 	} else if !inTurn {
+		return ctx.Err()
+	}
+	select {
+	case <-time.After(pause):
+	case <-ctx.Done():
 		return ctx.Err()
 	}
 	return c.IfSignal(ctx, func(ctx context.Context, own *Client) error {

@@ -19,6 +19,9 @@ import (
 // A payer who may be standing at a counter waits at most askAtCounter for the committee's word, and allAtCounter with the confirmation.
 const askAtCounter, allAtCounter = time.Second, 1300 * time.Millisecond
 
+// heavyPause is more than a device takes to regain the bytes of one confirmation. It waits so long before each, once it has used half of its budget.
+const heavyPause = 4 * time.Second
+
 func (d Draft) atCounter() bool { return !d.Afar && d.Patience == 0 }
 
 // patience is for each answer.
@@ -47,9 +50,8 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 		return err
 	}) == nil
 	d.answered, d.waited = a.weigh(d) == nil && d.answered, time.Since(began)
-	// A link may be paid long after a device has been added. The second half of the budget of bytes is kept for syncs.
 	self, _ := client.DeviceIn(account, a.Device.Identity().Device)
-	d.tells = d.answered && (d.Afar || a.othersPayIn(account)) && !self.Heavy
+	d.tells, d.paced = d.answered && (a.othersPayIn(account) || d.Afar && !self.Heavy), self.Heavy // a link may be paid long after a device has been added
 	return d.answered
 }
 
@@ -153,11 +155,15 @@ func (a Account) Tell(ctx context.Context, c *client.Client, d Draft, paid *Paid
 	if d.atCounter() { // A node goes on with a command whose sender has stopped waiting.
 		within, limit = context.WithTimeout, allAtCounter-min(d.waited, askAtCounter)
 	}
-	ctx, cancel := within(ctx, limit)
+	var pause time.Duration
+	if d.paced {
+		pause = heavyPause
+	}
+	ctx, cancel := within(ctx, limit+pause)
 	defer cancel()
-	if d.Afar {
+	if d.Afar && !d.paced {
 		return c.IfSignal(ctx, func(ctx context.Context, c *client.Client) error { return a.HandOver(ctx, c, paid) })
 	}
-	_ = c.Confirm(ctx, a.Device, paid.Seq) // or else the next sync does
+	_ = c.Confirm(ctx, a.Device, paid.Seq, pause) // or else the next sync does
 	return a.problemOf(paid)
 }

@@ -97,7 +97,11 @@ func TestALiarCannotUseUpTheTimeForAskingAboutARequest(t *testing.T) {
 
 // Each payment has a client of its own, as it has on the command line.
 func TestLong_ConfirmingEachPaymentAtOnceStopsShortOfTheBudget(t *testing.T) {
-	const budget, overhead = 2 << 20, 128 // as docs/protocol.md has them
+	synctest.Test(t, confirmPastHalfTheBudget)
+}
+
+func confirmPastHalfTheBudget(t *testing.T) {
+	const budget, overhead, perSecond = 2 << 20, 128, 128 // as docs/protocol.md has them
 	w := newWorld(t)
 	w.backedUp = true
 	w.plays("open shop 100.00 till", "open ana 10000.00 phone tablet")
@@ -111,20 +115,24 @@ func TestLong_ConfirmingEachPaymentAtOnceStopsShortOfTheBudget(t *testing.T) {
 		}
 		fixture.Must(phone.Sync(t.Context(), newClient(), client.PlanSync(phone.Device, client.Urgent)))
 	}
-	confirmedAtOnce := func(form string) bool {
+	pay := func(form string) (took time.Duration, sent int64) {
 		w.plays("till " + form + " 0.01 as q")
-		draft := fixture.Must(phone.Read(w.requests["q"].Text))
-		draft.Patience = time.Hour
-		paid := fixture.Must(phone.Pay(t.Context(), newClient(), device.Name{Text: rand.Text()}, draft))
-		return fixture.Must(phone.Device.Status()).Confirmed == paid.Seq
+		began, before := time.Now(), used.Load()
+		paid := fixture.Must(phone.Pay(t.Context(), newClient(), device.Name{Text: rand.Text()}, fixture.Must(phone.Read(w.requests["q"].Text))))
+		require.Equal(t, paid.Seq, fixture.Must(phone.Device.Status()).Confirmed)
+		return time.Since(began), used.Load() - before
 	}
 	for !w.live.Account(w.accounts["ana"]).Devices[0].Heavy {
-		require.True(t, confirmedAtOnce("requests"))
+		took, _ := pay("requests")
+		require.Zero(t, took)
 		require.Less(t, used.Load(), int64(budget*6/10))
 	}
-	require.False(t, confirmedAtOnce("requests"))
-	require.False(t, confirmedAtOnce("bills"))
+	for _, form := range []string{"requests", "bills"} {
+		took, sent := pay(form)
+		require.Equal(t, 4*time.Second, took)
+		require.Less(t, sent, int64(4*perSecond))
+	}
 	w.plays("wait 1m")
-	require.True(t, confirmedAtOnce("requests"))
-	require.True(t, confirmedAtOnce("bills"))
+	took, _ := pay("requests")
+	require.Zero(t, took)
 }

@@ -28,7 +28,7 @@ type Draft struct {
 	Patience time.Duration
 
 	asked, answered bool          // Ask has been called, and has had the committee's word
-	tells           bool          // by that word, the payment is to be confirmed at once
+	tells, paced    bool          // by that word, the payment is to be confirmed before it is called paid, and only after heavyPause
 	unheard         bool          // see Unheard
 	waited          time.Duration // in Ask
 }

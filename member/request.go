@@ -171,7 +171,10 @@ func (r Request) arrivedIn(t *sales.Table) *Noticed {
 	}
 	if n.Amount < max(1, r.Amount) || sum.Paid < r.Whole { // the rest does not end a sale whose earlier parts are in doubt
 		return nil
+	} else if sum.Paid < max(1, r.Amount) && !t.Covered(sum.Ref) { // more than a discount has been paid back
+		return nil
 	}
+	n.Amount = min(n.Amount, sum.Paid)
 	return n
 }
 

@@ -19,24 +19,34 @@ type PaidBill struct {
 	Repeated bool            `json:"repeated,omitzero"` // a program that then failed may have told of it
 }
 
-// paidBill takes a bill to be paid even if some of it has since been refunded as a discount.
-func (t *Table) paidBill(ref string) (b PaidBill, ok bool) {
+func (t *Table) paidBill(ref string) (PaidBill, bool) {
+	b, covered, unseen := t.confirmedOf(ref)
+	return b, covered && unseen
+}
+
+// Covered reports whether confirmed payments cover one of the account's bills, by its FirstRef.
+func (t *Table) Covered(ref string) bool {
+	_, covered, _ := t.confirmedOf(ref)
+	return covered
+}
+
+// confirmedOf takes a bill to be covered even if some of it has since been refunded as a discount. unseen says that the device lacks a receipt.
+func (t *Table) confirmedOf(ref string) (b PaidBill, covered, unseen bool) {
 	asked := t.bill(t.Account, ref).asked
 	parts := believed(t.income(ref), asked)
 	b.Ref, b.Asked = ref, tally(parts, asked).Asked
-	covered := false
 	for i, p := range t.lessRefunds(parts) {
 		if p.progress == Confirmed {
-			b.Paid, b.Payments, ok = b.Paid+p.amount, append(b.Payments, p.ID()), ok || !p.Has(Shown)
+			b.Paid, b.Payments, unseen = b.Paid+p.amount, append(b.Payments, p.ID()), unseen || !p.Has(Shown)
 			covered = covered || p.amount > 0 && max(b.Paid, parts[i].amount) >= b.Asked
 		}
 	}
-	if issued := t.lastSaid(ref); issued != nil && ok {
+	if issued := t.lastSaid(ref); issued != nil {
 		if covered = t.reckon(*issued).State == IsConfirmed; issued.ID != ref {
 			b.ID = issued.ID
 		}
 	}
-	return b, ok && covered
+	return b, covered, unseen
 }
 
 // PaidBills lists all that the table has, oldest first.
@@ -61,6 +71,19 @@ func (t *Table) newlyPaid(ref string) (PaidBill, bool) {
 	t.editBill(t.Account, ref, func(row *bill) { row.reported = max(b.Asked, b.Paid) })
 	t.store.Put(untoldKey(ref), nil)
 	return b, true
+}
+
+// completed has newlyPaid look at some bills whose receipts have just been confirmed, if they have a part that the seller has not been told of.
+func (t *Table) completed(refs []string) (paid []PaidBill) {
+	slices.Sort(refs)
+	for _, ref := range slices.Compact(refs) {
+		if t.glance(t.Account, ref).parts > 1 && slices.ContainsFunc(t.income(ref), func(p part) bool { return !p.Has(Shown | Counted) }) {
+			if b, ok := t.newlyPaid(ref); ok {
+				paid = append(paid, b)
+			}
+		}
+	}
+	return paid
 }
 
 // Whichever program reads the statement, and whatever becomes of it, a paid bill stays untold until somebody has been shown it, or it leaves the window.

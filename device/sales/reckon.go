@@ -215,11 +215,11 @@ func (b *Issued) beyondAsked(paid protocol.Amount) protocol.Amount {
 	return max(0, paid-b.Refunded-b.Asked)
 }
 
-// worth adds up what counts towards the bill, by stage. Once as much as was asked is paid back, a payment that is wholly refunded counts for nothing.
+// worth adds up what counts towards the bill, by stage. Once whole payments for as much as was asked are paid back, those count for nothing.
 func (b *Issued) worth() (worth map[Stage]protocol.Amount, paidBack bool) {
 	var late protocol.Amount
 	for _, p := range b.Payments {
-		if p.State != IsRefused {
+		if p.State != IsRefused && p.Refunded == p.Amount {
 			late += p.late()
 		}
 	}

@@ -165,6 +165,7 @@ type Answers struct {
 // It returns the questions that are left, and the fates that are news, so that two syncs at once do not both report one.
 func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 	s := new(Sale)
+	var bills []string
 	for i, q := range a.Questions {
 		fate := q.Fate(t.Roster)
 		if fate == protocol.OK {
@@ -187,6 +188,9 @@ func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 			if t.change(s, func() { t.decide(s, q, Answer{Fate: fate, Stamp: a.Stamp, At: a.At}) }); !t.settleMadeGood(s) && !known {
 				news = append(news, t.received(s))
 			}
+			if fate == Paid && !known && TillOf(s.Ref) == t.Device {
+				bills = append(bills, FirstRef(s.Ref))
+			}
 		case t.settleMadeGood(s):
 		case s.Receipt.Completed == q.completed:
 			t.change(s, func() {
@@ -196,6 +200,7 @@ func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 			})
 		}
 	}
+	t.completed(bills) // UntoldBills lists them
 	return open, news
 }
 

@@ -234,12 +234,15 @@ func (t *Table) list(p Page, first uint64) (paid []PaidBill) {
 		t.HasSold = t.HasSold || slices.ContainsFunc(p.Lines, func(l protocol.Line) bool { return l.To == t.Account })
 		return nil
 	}
-	var answered []string
+	var answered, known []string
 	p.Lines = t.hold(p)
 	for i := range slices.Backward(p.Lines) {
 		s := t.saleIn(p, i)
-		if s.Number = first - uint64(i); t.merge(s) && s.To == t.Account && TillOf(s.Ref) == t.Device {
+		s.Number = first - uint64(i)
+		if added, own := t.merge(s), s.To == t.Account && TillOf(s.Ref) == t.Device; own && added {
 			answered = append(answered, FirstRef(s.Ref))
+		} else if own {
+			known = append(known, FirstRef(s.Ref))
 		}
 	}
 	t.KeepNames(p)
@@ -249,7 +252,7 @@ func (t *Table) list(p Page, first uint64) (paid []PaidBill) {
 			paid = append(paid, b)
 		}
 	}
-	return paid
+	return append(paid, t.completed(known)...)
 }
 
 func (t *Table) saleIn(p Page, i int) *Sale {

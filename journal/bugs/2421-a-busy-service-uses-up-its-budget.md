@@ -10,6 +10,6 @@ Found by: a model, by reading.
 
 **Fix.** Once it is a hundred refills ahead, it asks every six seconds. A reviewer then used up the budget with 6,800 requests, each of which [2420](2420-a-request-is-paid-twice-with-signal.md) had confirmed by itself. [2641](2641-confirming-each-payment-uses-up-the-budget.md) has the fix of that.
 
-**Cost.** After five minutes of steady paying, a payment may wait six seconds to be confirmed, where it waited two. Another device could pay such a request in those seconds.
+**Cost.** After five minutes of steady paying, a payment may wait six seconds to be confirmed, where it waited two.
 
 **Tests.** `TestAServiceThatPaysAllDayStaysWithinItsBudgetOfBytes` and `TestLong_ConfirmingEachPaymentAtOnceStopsShortOfTheBudget`.
