@@ -370,6 +370,20 @@ func TestAReturnThatLosesSignalGivesNoAccountFromBeforeItsRefill(t *testing.T) {
 	})
 }
 
+func TestASyncThatLosesSignalBeforeItsNewsDoesNotSayThatThereIsNone(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, time.Minute)
+		first := o.visit(nil)
+		o.payer.sync()
+		o.gone.sync()
+		time.Sleep(time.Until(o.ends)) // No node wakes it, so it leaves the news out until it has seen that the rush is over.
+		r, err := o.client().Exchange(n.soon(), o.shop.Device, Plan{Keeps: first.Appointment, Lines: 5, Informed: func() { o.slow = true }})
+		fixture.WantCode(t, err, protocol.Unavailable)
+		require.Equal(t, []any{protocol.Amount(10), 0, 0}, []any{r.Account.Balance, len(r.News), r.Lines})
+		require.Len(t, fixture.Must(n.client().Exchange(n.soon(), o.shop.Device, Plan{Lines: 5})).News, 2)
+	})
+}
+
 func TestAReturnHandsOverWhatWasPaidMeanwhile(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o := newOutage(n, time.Hour)

@@ -148,6 +148,11 @@ func (x *exchange) conclude(refill bool) error {
 		return nil
 	} else if lacksNews {
 		x.Lines = min(x.plan.Lines, protocol.MaxPage)
+		defer func(newsless *protocol.AccountView) {
+			if x.Account == newsless { // No answer came, and the caller must not take that for an empty statement.
+				x.Lines = 0
+			}
+		}(x.Account)
 	}
 	if began := x.last.At; refill || x.HandedIn > 0 {
 		again, err := x.sync(0, nil)
