@@ -16,8 +16,10 @@ import (
 type Request struct {
 	Command *protocol.Verified
 	Arrived time.Time
-	end     func(served bool) // stops counting it
-	result  int               // its place among its block's results, once it is applied
+	// ByDevice says that it is a sync which the ledger has not had yet. Others can hand in a device's receipts, and send its old syncs again.
+	ByDevice bool
+	end      func(served bool) // stops counting it
+	result   int               // its place among its block's results, once it is applied
 
 	Done         chan struct{} // closed once Confirmation or Err is set
 	Confirmation []byte
@@ -95,7 +97,7 @@ func (p *Pending) add(command *protocol.Verified, arrived time.Time, from sender
 	if r := p.inConsensus[command.ID()]; r != nil {
 		return r, false, nil
 	}
-	r = &Request{Command: command, Arrived: arrived, Done: make(chan struct{})}
+	r = &Request{Command: command, Arrived: arrived, ByDevice: command.Sync != nil && from.effect == ledger.Changes, Done: make(chan struct{})}
 	p.inConsensus[command.ID()] = r
 	if p.open++; command.Recall != nil {
 		p.recalls.Add(1)

@@ -261,3 +261,25 @@ func TestARecallThatWaitedLongStillHasTimeToBeConfirmed(t *testing.T) {
 		require.EqualValues(t, maxRecalls, admitter.Pending.recalls.Load(), "it is still with the engine, and so keeps its place")
 	})
 }
+
+// The door keeps a place for the address from which a device last synced.
+func TestOnlyANewSyncShowsWhereItsDeviceIs(t *testing.T) {
+	admitter, _ := answeredOrders(0)
+	coop := fixture.New("Test Exchange", 4)
+	confirm := func(raw []byte) (byDevice bool) {
+		r, isNew, err := admitter.Admit(t.Context(), raw, nil)
+		require.NoError(t, err)
+		require.True(t, isNew)
+		admitter.Replica.Look(func(l *ledger.Ledger) {
+			admitter.Pending.Match(l.Apply(l.Height()+1, coop.Roster.Charter.Founded, []*protocol.Verified{r.Command}), time.Now())
+		})
+		return r.ByDevice
+	}
+	opening := protocol.Opening{Name: "Member", Limit: 100, Recovery: fixture.Public("recovery"), Devices: []protocol.Enrolment{{Key: fixture.Public("phone")}}}
+	require.False(t, confirm(coop.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}}, coop.Roster.Charter.Founded+1000, coop.Stewards...)))
+
+	phone := &fixture.Log{Coop: coop, Device: 1, Key: fixture.Key("phone")}
+	first, second := phone.Sync(1, 0, protocol.Request{Number: 1}), phone.Sync(1, 0, protocol.Request{Number: 2})
+	require.Equal(t, []bool{true, true}, []bool{confirm(first), confirm(second)})
+	require.Equal(t, []bool{false, false}, []bool{confirm(first), confirm(second)}, "whoever has a copy of the archive can send these")
+}

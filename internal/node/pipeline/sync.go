@@ -46,7 +46,7 @@ func (p *Pipeline) Submit(ctx context.Context, raw []byte) (confirmation []byte,
 	if _, err := s.accuse(ctx, request.Command); err != nil {
 		return nil, err
 	}
-	if request.Command.Sync != nil { // Anybody who has a receipt can hand it in, so that vouches for no address.
+	if request.ByDevice {
 		api.Synced(ctx, request.Command.Device)
 	}
 	return request.Confirmation, nil
