@@ -36,9 +36,12 @@ const (
 	leastAway, briefAway = 4 * time.Second, 6 * time.Second
 	// moveWithin spreads out the devices of a node that has died.
 	moveWithin = 12 * time.Second
-	// Once more than f nodes in a row have not answered, a device rests before each call for up to as long as that has lasted, or
-	// longestJammed. So those who wait add little to a long jam, and one that has only lost its signal is back within longestStay.
-	longestJammed = 90 * time.Second
+	// Once more than f nodes in a row have not answered, a device's calls begin up to longestQueued apart, and it stays in a node's queue
+	// meanwhile. The payees of a rush jam the doors together, so if their rests grew, they would all be away when the nodes had room again.
+	longestQueued = 25 * time.Second
+	// After longJam the calls are up to longestJammed apart. So those who wait add
+	// little to a long jam, and one that has only lost its signal is back within longestStay.
+	longJam, longestJammed = 2 * time.Minute, 90 * time.Second
 )
 
 var errNoNotices = errors.New("the node has not shown that others keep readers waiting too")
@@ -57,6 +60,7 @@ type waiting struct {
 	failures int                  // how many have failed it in a row,
 	failing  time.Time            // since when,
 	misses   int                  // and how many more of those were silent or hung up than refused it
+	span     time.Duration        // in a jam, how long it gives its next call, and any rest after that
 
 	term    time.Duration // how long a notice is believed
 	trusted time.Time     // until when it believes its node
@@ -189,7 +193,7 @@ func (c *Client) waitAtNode(ctx context.Context, w *waiting) (Advice, error) {
 	if err != nil && w.failed && advice.Word != ReadNow {
 		return advice, err
 	}
-	w.failed, w.failures, w.misses = false, 0, 0
+	w.failed, w.failures, w.misses, w.span = false, 0, 0, 0
 	c.keepTo(w.node)
 	c.heed(w, advice, notice)
 	return advice, nil
@@ -206,7 +210,7 @@ func (c *Client) waitElsewhere(ctx context.Context, w *waiting) (Advice, error) 
 		}
 	}
 	w.came = time.Now()
-	connecting, giveUp := context.WithTimeout(ctx, waitGrace)
+	connecting, giveUp := context.WithTimeout(ctx, min(max(w.span, waitGrace), longestQueued))
 	defer giveUp()
 	if _, err := c.transport.Connect(connecting, w.node); err != nil {
 		return Advice{}, err
@@ -224,8 +228,11 @@ func (c *Client) beLetDown(w *waiting, missed bool) (rest time.Duration, hopeles
 	if w.failed, w.failures = true, w.failures+1; !missed {
 		w.misses = max(w.misses-1, 0)
 	} else if w.misses = min(w.misses, committee.F()) + 1; w.misses > committee.F() {
-		rest = min(max(time.Since(w.failing), leastAway), longestJammed)
-		return c.between(rest*3/5, rest), false
+		rest = max(w.span, leastAway) - time.Since(w.came)
+		if w.span = c.between(waitGrace, longestQueued); time.Since(w.failing) > longJam {
+			w.span = c.between(longestJammed*3/5, longestJammed)
+		}
+		return max(rest, 0), false
 	}
 	return c.between(0, leastTerm), w.misses == 0 && w.failures >= len(committee.Nodes)
 }
