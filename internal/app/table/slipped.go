@@ -17,8 +17,8 @@ var (
 	beforeComma = regexp.MustCompile(`^[-+(\x{2212}]?([\pL\p{Sc}]*)\.?[ \x{a0}]?-?(\d(?:[\d '\x{2019}\x{a0}\x{2009}\x{202f}]|\.\d{3})*)$`)
 	// afterComma captures thousands or decimals, and whatever was typed after them.
 	afterComma = regexp.MustCompile(`(?s)^(\d{3}(?:\.\d+)?|\d\d|[1-9])(\D.*)?$`)
-	// restOfCode matches how a date, a time or a telephone number goes on after its first digits.
-	restOfCode = regexp.MustCompile(`^([-/.:]\d|( \d+){2,}$)`)
+	// restOfCode matches how a date, a time, a telephone number, a key or an address for mail goes on after its first digits.
+	restOfCode = regexp.MustCompile(`^([-/.:]\d|( \d+){2,}$|[[:xdigit:]-]{12}|[\w.+-]*@\w)`)
 )
 
 // A cut is a comma that could stand inside one number.

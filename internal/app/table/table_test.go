@@ -182,6 +182,7 @@ func TestNumbersSideBySideAreReadIfTheRestOfTheFileExplainsThem(t *testing.T) {
 	for headings, rows := range map[string]string{
 		"hours": "400,40|380,38", "tax": "400,120|380,95.5", "plot": "400,7|380,12", "phone": "400,555 0142|380,5550199", "approved": "400,1|380,1",
 		"address": "400,12 high st|380,221 long rd", "note": "400,12 kg|380,250 g butter", "when": "400,12 Jan|380,03/2027", "for": "400,8 Jan wages|380,8 Jan wages",
+		"recovery": "400,12c0ffee5d88b01a|380,7e55aa01bc3d9f02|1,195d88b0aa7c31fe", "email": "400,12oaks@example.org|380,",
 		"ref": "400,101|380,102", "card": "400,14|380,11|90,12", "hours,ref": "400,40,20451|380,38,31007",
 		"memo": "400,117|380,240|1250,388", "details": "400,12 eggs|380,milk|95.5,2 goats",
 	} {
