@@ -117,3 +117,12 @@ func (w *world) failsToPrint(line string) {
 	mute.Stdout = readOnly
 	require.Error(w, mute.Run())
 }
+
+func TestALostDeviceMakesNoLinkOrPicture(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "0", "till")
+	w.text("device add CHARTER --recovery shop.key --device new --replace all")
+	w.do("sync --device till")
+	w.refused("lost", "request --device till 24 --link")
+	w.refused("lost", "request --device till 24 --picture hay.png")
+}

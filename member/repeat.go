@@ -53,7 +53,7 @@ func paidLike(t *sales.Table, s *sales.Standing, since protocol.Time, but protoc
 		return nil
 	}
 	return t.LastPaid(s.To, since, func(p *sales.Payment) bool {
-		if p.Refund || p.Request != "" || p.Spend.Device == but {
+		if p.Refund || p.Spend.Device == but {
 			return false
 		} else if s.Ref != "" && strings.EqualFold(p.Note, s.Ref) {
 			return true

@@ -83,7 +83,7 @@ device, print it again from the new one.`,
 		if wallet, err := account.Wallet(); err == nil && wallet == "" && (*link || *picture != "") {
 			return nil, cli.Usagef("this device does not know where the wallet is published; say so once, with --wallet URL")
 		}
-		r, err := makeRequest(account, *id, ask)
+		r, err := makeRequest(account, *id, ask, *id != "" || *link || *picture != "")
 		if err != nil {
 			return nil, err
 		}
@@ -101,13 +101,15 @@ device, print it again from the new one.`,
 	})
 }
 
-func makeRequest(account member.Account, id string, ask member.Asking) (request, error) {
+func makeRequest(account member.Account, id string, ask member.Asking, mustList bool) (request, error) {
 	if !ask.Standing {
 		b, err := account.Issue(id, ask.Amount, ask.Note)
 		if b.Request != "" {
 			return request{Request: b.Request, Link: b.Link, ID: b.ID, Repeated: b.Repeated}, nil
-		} else if err != nil && id != "" { // Any other need not be listed, so a full disk does not stop a sale.
+		} else if err != nil && mustList { // Any other need not be listed, so a full disk does not stop a sale.
 			return request{}, err
+		} else if b.Stopped != protocol.OK {
+			return request{}, b.Stopped.Err()
 		}
 	}
 	asked, err := account.Request(ask)

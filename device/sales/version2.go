@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"math"
+	"slices"
 
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -55,6 +56,10 @@ func (b *Issued) readVersion2(c *codec.Codec) {
 	codec.List(c, &b.Payments, math.MaxInt32, (*Transfer).readVersion2)
 	if b.State == IsRefunded {
 		return
+	}
+	keepsPart := slices.ContainsFunc(b.Payments, b.keepsPart)
+	for i, p := range b.Payments {
+		b.Payments[i].needless = keepsPart && p.Amount >= b.enough() && p.Refunded == p.Amount
 	}
 	for _, ofParts := range []bool{true, false} { // The early refunds were one sum, in which those of parts came first.
 		for i, p := range b.Payments {
