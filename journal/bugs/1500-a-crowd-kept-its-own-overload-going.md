@@ -13,4 +13,9 @@ Found by: the whole federation on separate machines, at d2daf9ed.
 **Still open.** When the rush ends, some 700,000 payees return, and most have no seat. They fill the nodes' listen queues, and many are sent away, so receipts are still unsettled two minutes later: 1.9% at c305d166, and 13% at d92774d5.
 The nodes had 20,000 descriptors each. [Storms of connections](../storms.md#those-changes-helped-the-waves-and-made-the-end-worse) has the runs, and what to build next.
 
-**Test.** `client/crowd_test.go`, `TestAFullDoorLetsADeviceFinishItsSyncButNotStayOn` and `TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort` cover what is mended. The rest needs many machines.
+[Runs on one machine](../payees-on-one-machine.md) have since found one cause, which is fixed: [2004](2004-payees-rested-while-the-nodes-stood-idle.md). It cannot be the only one at full size, where the queues stayed full, and the whole federation has not been run again. Those runs also show what is left:
+
+- A payee finds a place in a queue only by chance. In a model, the last one reads after two minutes if the crowd is over about 90 s of work, or 70 to 80 s while nodes are silent.
+- Nodes that are far too small for a rush answer a tenth of the reads that they could, and leave refills unfinished too. Pacing the door after the rush did not help.
+
+**Test.** `client/crowd_test.go`, `TestAFullDoorLetsADeviceFinishItsSyncButNotStayOn` and `TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort` cover what is mended. `TestPayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime` is expected to fail, and shows the first of those two. Only `bench/payees.py` shows the second.

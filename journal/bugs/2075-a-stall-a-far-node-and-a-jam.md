@@ -32,7 +32,12 @@ We logged every vote, and read the votes of four cases. None was a halt. The nod
 Every honest node went on voting, and three of the four first heights were decided in two to four rounds. The fourth was in its third round when the test ended. The liars' greedy fetches run in the same process, and use up its third of a core. Nothing shows that the first stall had another cause, but no log of it was kept.
 `TestLong_HonestCommandsAreSequencedWhateverTwoLiarsDo` once failed alike, at a load near 300.
 
-## The jam: not reproduced
+## The jam: reproduced, and partly fixed
 
 Devices now back off in a jam: see `TestWhileTheDoorsAreJammedADeviceCallsAboutOnceAMinute` and `TestTwoLiarsCannotPassForAJam`.
-If two nodes are silent meanwhile, a payee can still take over two minutes to hear of its receipts.
+With two nodes silent, a model's last payee read after four minutes, though the crowd was 50 s of work. [2004](2004-payees-rested-while-the-nodes-stood-idle.md) brought that to 92 s, and the rest is part of [1500](1500-a-crowd-kept-its-own-overload-going.md).
+
+## Second reader
+
+A model read the code, and repeated no run of the far node or the stall. Every peer is indeed asked for the same 64 blocks, one call at a time. But nothing here shows that no fix is possible: asking peers for different heights would need no new format, and was not tried.
+That limit alone does not explain the last row, where a round trip of 4 s brings 64 blocks while 40 are made. And the test counts only the blocks in a report, so it would pass with the 512 that did not cure the bug.

@@ -109,3 +109,6 @@ The kernel's queue and the budget of memory are still shared with strangers, so 
 **Tests of the fix.** `TestAnAttackerWithBandwidthAndThousandsOfNetworksKeepsOutNoAddressThatHasSynced`, `TestKeptPlacesAreBoundedCloseNoUploadAndNeverPassToStrangers`, `TestADeviceVouchesOnlyForItsLatestAddress` and `TestKeptPlacesLeaveTheStoreItsDescriptors` drive the door alone, on virtual time. The trials against a real node were not repeated.
 
 **Cost.** A node holds up to 4% more connections, and remembers up to 131,072 addresses, which we reckon at about 20 MB. It needs a limit of 8,192 open files for all the kept places, and has none at 7,936 or fewer. No format changed.
+
+**A further reader.** A model read the fix, and repeated no trial. Anybody with a copy of the archive could take the kept places by replaying syncs, which is fixed as [2681](2681-a-replayed-sync-took-a-kept-place.md).
+The argument holds for a caller of whom the node knows nothing. It does not cover a known phone at a new address: a TLS ticket that was given after a sync would show in its first bytes, before any handshake. That was not tried, and a browser need not keep such a ticket.

@@ -51,3 +51,6 @@ A liar that a change needs, as a change of rules needs every node, can put its r
 **Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay`, `TestADialWaitsLongerOnlyWhileItsAddressIsKnownToBeSlow`, `TestASlowAddressIsMeasuredThoughItsCallerGivesUpFirst`, `TestAStartingNodeGetsAReportOverASlowPath`, `TestAStartingNodeAsksAgainWhileItsFirstCallStillWaits`, `TestPeersThatAreEightSecondsAwayAreHeardAboutADamagedBlock`,
 `TestANewNodeThatAloneIsFarAwayIsCleared`, `TestANewNodeThatAloneIsEightSecondsAwayIsClearedAtTheSecondTry` and `TestLong_ABareQuorumConfirmsThoughEveryMessageTakesEightSeconds`.
 `TestALinkOpensOverAPathOfElevenSecondsEachWay` is expected to fail.
+
+**A further reader.** A model read the dial, the calls for reports and `internal/tempo`, and repeated no run. They are as described. The limit of 25 to 30 s follows from taking a block's time from the votes before it, so it is a limit of this design, and nothing excuses the range below it.
+The test that is expected to fail shows only that no link opens at 11 s. No test shows that nothing is confirmed at 9 s, where links do open.

@@ -1,0 +1,73 @@
+# Returning payees on one machine
+
+[Bug 1500](bugs/1500-a-crowd-kept-its-own-overload-going.md) had shown only with a million devices. [`bench/payees.py`](../bench/payees.py) shows receipts that do not settle with 20,000 to 30,000, on the unchanged programs.
+
+    unshare --net --map-root-user bench/payees.py bin 24000 --rush 55 --seed 2
+
+Each node has 400 seats and a listen queue of 128. When the last payer is due, all seven are moved to one core, and the devices to the others. The committee then answers about 500 reads a second.
+The lobby's own numbers are not scaled down, and no node was dead or lying. So these runs show mechanisms, and prove nothing about the full size.
+
+In the tables, a time is when the last receipt settled, and a percentage is the receipts that were open after two minutes. A star marks a run whose refills had fallen over a minute behind, which is [another failure](#a-rush-that-overloads-the-machine).
+Four sizes ran side by side, on separate cores of an otherwise idle 32-core machine, and the builds took turns.
+
+## The nodes stood idle while receipts were open
+
+These had seed 1.
+
+| Payees | Cores | b2efe785 | With a paced door |
+|---|---|---|---|
+| 5,000 | 5 | 29, 24, 24 s | 24, 24, 24 s |
+| 10,000 | 6 | 70, 38, 35 s | 37, 66, 37 s |
+| 20,000 | 9 | 0.02%, 79 s, 79 s | 80 s, 0.05%, 80 s |
+| 30,000 | 12 | 31.7%\*, 14.6%, 12.0% | 15.5%, 17.7%, 15.6% |
+
+We had expected handshakes in vain to be the cause. So the paced door let every payee read that got in after a rush, and held the rest back in the kernel's queue. It gained nothing, and was not kept.
+At every size the nodes accepted 0.8 to 1.1 connections for each read. But the lobby's limit of 640 readers can hardly be reached by so slow a node, so that guess is still untested for large ones.
+
+The cause was in the devices. These are the committee's reads a second, for each ten seconds of the third run with 30,000:
+
+    134 481 538 522 526 294 543 558 19 0 6 117
+
+A payee whose calls timed out rested for three fifths to all of the time for which they had been failing. All payees began to fail together, so they all rested together, and for longer each time. That is [bug 2004](bugs/2004-payees-rested-while-the-nodes-stood-idle.md).
+
+## With payees who keep calling
+
+These had seed 2.
+
+| Payees | Cores | b2efe785 | With the fix (7f735395) |
+|---|---|---|---|
+| 20,000 | 8 | 0.02%, 78 s, 80 s | 77 s, 81 s, 6.7%\* |
+| 24,000, in a rush of 55 s | 9 | 50.1%\*, 0.13%, 2.8% | 84 s, 80 s, 4.1%\* |
+| 14,000 | 3 | 24.6%\*, 7.8%\*, 19.8%\* | 1.7%\*, 19.4%\*, 27.9%\* |
+| 30,000 | 12 | 30, 4, 4 s | 0, 4, 6 s |
+
+Of the first two rows' runs with no star, three of five broke `receipts_settle` before, and none of four after. The host was busy in the first run of the old build, and in the third of the new.
+The last row says nothing, since no crowd was left at its end. We infer that its payees handed their receipts in before any rush began. **The 30,000 of seed 1 were not run with the fix.**
+
+`client/returns_test.go` has a model on virtual time, with the real client and slow nodes. This is when its last payee read, before and after the fix, in single runs with queues that take three seconds.
+
+| The crowd's work | No node silent | One | Two |
+|---|---|---|---|
+| 30 s | 37; 36 s | 74; 41 s | 81; 50 s |
+| 50 s | 80; 61 s | 143; 82 s | 240; 92 s |
+| 70 s | 149; 85 s | 227; 107 s | 338; 107 s |
+| 90 s | 155; 113 s | 248; 137 s | 336; 145 s |
+| 100 s | 237; 123 s | 250; 138 s | 341; 196 s |
+
+## A rush that overloads the machine
+
+In the starred runs, the committee answered as few as 12 to 60 reads a second for half a minute or more, and in most some devices had no refill by the deadline. Both builds do that.
+With 14,000 payees on three cores, 1,574, 16 and 1,074 refills were unfinished before the fix, and 251, 1,857 and 2,741 after. Payees who keep calling may crowd refills out, and these runs are too few to tell.
+
+We have not found the cause. By reading, each node asks up to 666 payees a second back during a rush, and lets about a thousand read at once, whatever its size. A node with a seventh of a core can do neither.
+
+These single runs had seed 1 and five cores of a shared machine. Other work was heavy in all but the first row, and the lab itself began rounds 27 to 46 s late in the starred runs that we looked at.
+
+| Payees | Rush | Queue | Result |
+|---|---|---|---|
+| 15,000 | 50 s | 128 | b2efe785: 77 s. The paced door: 76 s. |
+| 15,000 | 50 s | 128 | d2daf9ed: 107 s. The fix: 35.5%\*. |
+| 22,000 | 90 s | 128 | b2efe785: 63.4%\*. The fix: 17.2%\*. |
+| 20,000 | 60 s | 4,096 | b2efe785: 26.8%\*. The fix: 24.5%\*. Both changes: 32.4%\*. |
+
+With the long queue, the kernel accepted three to five connections for each read. These runs also found [bug 2680](bugs/2680-a-failed-sync-said-that-there-was-no-news.md).
