@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -72,4 +73,19 @@ func TestADeviceIsNoCopyIfItHasItselfPaidSinceItsOffer(t *testing.T) {
 	offer := fixture.Must(w.phones["phone"].Device.Ask(0))
 	w.plays("phone pays shop 1.00")
 	require.NoError(t, w.phones["phone"].Device.Outrun(offer))
+}
+
+func TestTheCreditThatIsWithheldForAWaitingSpendCanMakeItGood(t *testing.T) {
+	if knownbug.Shown(t, 2626, "making it good is refused with no_funds") {
+		return
+	}
+	w := newWorld(t)
+	w.plays("open shop 0.00 till", "open ana 100.00 phone", "phone copied as restored", "phone pays shop 60.00 as r", "till takes r", "restored waits")
+	fixture.Must(w.client().Surrender(t.Context(), w.phones["restored"].Device))
+	w.order(protocol.Action{Kind: protocol.Suspend, Account: w.accounts["ana"]})
+	w.plays("till syncs")
+	charge := protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["ana"], To: w.accounts["shop"], Amount: 60_00, Spend: w.receipts["r"].Payment.ID()}
+	if code := w.live.Try(charge).Code; code != protocol.OK {
+		t.Errorf("making it good is refused with %s", code)
+	}
 }

@@ -125,9 +125,6 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.UnknownDevice}
 	}
 	d, c := l.devices.at(a.Spend.Device), claim{a.Spend, a.To}
-	if from != protocol.Reserve && l.Rules() >= 3 && d.tip < c.Seq && c.Seq <= l.lastKnown(d) {
-		funds += l.withheldFor(d)
-	}
 	_, met := l.madeGood[c.Device][c]
 	unknown := c.Seq > l.lastKnown(d) && (!d.lost || from == protocol.Reserve)
 	switch passed := c.Seq <= d.tip; {

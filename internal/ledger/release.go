@@ -43,27 +43,11 @@ func (d *device) givenBack() protocol.Amount {
 	return d.payable() - d.escrow
 }
 
-// covered returns as many of a device's moves after its tip as are allowed, and as the account has the credit for.
-// From version 3, a spend needs none for what the account has made good, since that is recouped as it is confirmed.
-// A barred device's may not be, if it has two sales under one number.
-func (l *Ledger) covered(id protocol.DeviceID, moves []protocol.Move) []protocol.Move {
-	d := l.devices.at(id)
-	a, balance := l.accounts.at(d.account), l.balance(d.account)
-	credit := d.escrow + balance + a.drainedLimit(balance) - a.escrow // income may have made room for a lowered limit to take hold
-	claims := l.madeGood[id]
-	if claims == nil || l.Rules() < 3 || d.barredAt > 0 {
-		return withinGrant(moves, min(l.allowed(d), credit))
-	}
-	moves = withinGrant(moves, l.allowed(d))
-	for i, m := range moves {
-		if c := claims[claim{protocol.SpendID{Device: id, Seq: d.tip + 1 + uint64(i)}, m.To}]; c.from == d.account {
-			credit += min(c.amount, m.Amount)
-		}
-		if credit -= m.Amount; credit < 0 {
-			return moves[:i]
-		}
-	}
-	return moves
+// coverable is how much of allowed the account has the credit for.
+func (s *state) coverable(d *device) protocol.Amount {
+	a, balance := s.accounts.at(d.account), s.balance(d.account)
+	free := balance + a.drainedLimit(balance) - a.escrow // income may have made room for a lowered limit to take hold
+	return min(s.allowed(d), d.escrow+free)
 }
 
 // releases reports whether a sync's Release would change anything, once its segment is confirmed.
@@ -127,11 +111,7 @@ func (l *Ledger) addEscrow(d *device, amount protocol.Amount) {
 // count only once they are honoured, or whoever has its key could tie up the account's credit for good.
 func (s *state) withheld(account protocol.AccountID) (sum protocol.Amount) {
 	for _, d := range s.devicesOf(account) {
-		sum += s.withheldFor(d)
+		sum += max(0, min(d.owed.at(s.now)-d.escrow, d.givenBack()))
 	}
 	return min(sum, mostFree)
-}
-
-func (s *state) withheldFor(d *device) protocol.Amount {
-	return max(0, min(d.owed.at(s.now)-d.escrow, d.givenBack()))
 }

@@ -84,7 +84,7 @@ func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 
 	// Is there credit for the new ones? Those that it covers are confirmed, whatever becomes of the rest.
 	fresh := beyondTip(v, d)
-	moves := l.covered(v.Device, fresh)
+	moves := withinGrant(fresh, l.coverable(d))
 	switch {
 	case len(moves) == len(fresh):
 		return protocol.OK, moves

@@ -1,16 +1,17 @@
-Status: fixed
+Status: open
 
 Found by: a model that tested the core.
 
 # 2626: `make-good --from` needs twice the amount
 
-A spend of 100.00 waited, and its payer had 150.00 free. Making it good from the payer failed with `no_funds`.
+**How it shows.** A spend of 100.00 waits within a grant that was given back, and its payer has 150.00 free. Making it good from the payer fails with `no_funds`.
+With enough credit it works, but the 100.00 is still withheld from new grants until the spend is confirmed or its claim lapses. No money is lost, and `device honour` pays such a spend from the credit that is there.
 
-**Cause.** The ledger first took off the credit that it withholds for that very spend.
+**Cause.** The ledger first takes off the credit that it withholds for that very spend. A spend that was made good still needs that credit to be confirmed, though it comes straight back.
 
-**Fix.** Under version 3 of the rules, the credit that is withheld for a device's waiting spends can make them good. By itself that would have moved the fault, since the spend would then need its amount again before the device's log could go on.
-So a spend now needs no credit for what its own account has made good, which comes back as the spend is confirmed. A barred device's still does, since it may be another sale under the same number.
+**What was tried.** The order was allowed to use what is withheld for its device, and a spend then needed no credit for what its own account had made good. A model that tested this showed two worse faults, so it was taken out.
 
-**Cost.** One look-up for each spend of a device that has had one made good.
+- The ledger knows only the sum of a device's waiting spends, and not their payees. So making one good took the credit of another payee, whose good receipt went unpaid. Allowing only the first waiting spend of a device that is not barred would not do, since a later bar makes that spend need its credit again.
+- The spend was still withheld, so the account's other devices were asked to give credit back.
 
-**Test.** "The credit that is withheld for waiting spends can make them good", in `internal/ledger/testdata/leavers.txt`.
+**Test.** `TestTheCreditThatIsWithheldForAWaitingSpendCanMakeItGood`, which is expected to fail.
