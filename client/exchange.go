@@ -132,6 +132,7 @@ type exchange struct {
 
 	lostPause  protocol.Witness // see heedLostPause
 	pauseShown bool
+	wasUndone  []protocol.ActionKind // by the last read before that
 
 	mu       sync.Mutex    // guards last while receipts are handed in side by side
 	last     Answer        // the latest, which has the time

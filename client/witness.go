@@ -30,7 +30,7 @@ func (c *Client) restoreSafeguards(ctx context.Context, x *exchange, failure err
 	before, err := witness.Account()
 	var undone []protocol.ActionKind
 	if err == nil && x.Account != nil {
-		undone = before.SafeguardsLacking(x.Account)
+		undone = append(before.SafeguardsLacking(x.Account), x.wasUndone...)
 	}
 	if err != nil || len(undone) == 0 && !stranded || !counts(witness, c.Roster()) {
 		return x.device.DropWitness(nil)
@@ -74,10 +74,15 @@ func (x *exchange) heedLostPause() error {
 	witness, err := x.device.LostWitness()
 	if witness == nil {
 		return err
-	} else if before, err := witness.Account(); err != nil || !before.Paused || !counts(witness, roster) {
+	}
+	before, err := witness.Account()
+	if err != nil || !before.Paused || !counts(witness, roster) {
 		return nil
 	}
 	x.lostPause = witness
+	if heard, _ := device.FromTable(x.device, (*sales.Table).LastHeard); heard.Account != nil { // only for taking notices back
+		x.wasUndone = before.SafeguardsLacking(heard.Account)
+	}
 	return x.device.Withdraw()
 }
 

@@ -194,6 +194,14 @@ func TestAWitnessOfAPauseThatLosesSignalBeforeItRestoresThatHasNoMoreCredit(t *t
 	}
 }
 
+func TestTheNoticeOfALostPauseIsTakenBackOnceThatIsRestored(t *testing.T) {
+	w, d := afterALostPause(t, false)
+	c := w.client()
+	require.NoError(t, c.KeepAccount(t.Context(), d, fixture.Must(c.ReaderOf(d).Account(t.Context(), w.accounts["ana"]))))
+	require.Equal(t, "undone pause", w.plays("phone warns"))
+	require.Empty(t, w.plays("phone syncs", "phone warns"))
+}
+
 func TestAPauseThatWasEndedSinceALossKeepsNoCreditFromItsWitness(t *testing.T) {
 	for _, grantLost := range []bool{false, true} {
 		w, d := afterALostPause(t, grantLost)

@@ -18,6 +18,7 @@ An accepted loss takes the report of a stolen phone, or a change of recovery key
 **What is fixed.** The argument does not cover the witness itself. A device that had seen a pause won a full refill before it restored the pause, and `pay --fetch` never restored it.
 Such a device now takes back its request before it adopts the answer, so it gains no credit even if signal is lost there. It shows its witness once its log is confirmed, and then asks again.
 Restoring the pause first would hold up the payees of a grant that was lost too. The cost is one more order and one more request, for a device that last saw its account paused before a loss.
+At first that left standing a notice that the pause was undone, which a model that tested it found: see `TestTheNoticeOfALostPauseIsTakenBackOnceThatIsRestored`.
 
 **Second reader.** The argument holds for the time before a witness comes. The cap and the suspension are not shown to be impossible. A witness could carry both, but a cap needs a rule by which a later witness outranks an earlier one, as the recovery key has. That was not built.
 

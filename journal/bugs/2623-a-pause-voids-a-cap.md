@@ -13,5 +13,6 @@ A barred device of a closed account kept its grant in the same way. And `serve` 
 Advice from the ledger would have needed version 3 of the rules, and devices of both releases follow advice only for a request that has won.
 
 **Cost.** A capped device whose refills are stopped reads a day of its statement at each sync, while it has a grant. A device that skips reading its account in a rush cuts its grant only when it next reads.
+A backup that does not know it was restored may cut a grant from which its original has paid. That payment then waits for the pause to end, or for `device honour`, as after any release by such a copy.
 
 **Tests.** `TestACapALowerLimitAndAClosingCutAGrantThoughRefillsAreStopped` and `TestADeviceThatHearsOfACapOrAClosingWithItsNewsCutsItsGrant`.

@@ -12,5 +12,6 @@ Nor did it restore a second pause, if it had not synced between the two.
 **Fix.** The command line reads the account after each order that it gives on a device, as it did after an enrolment. Whenever such a read shows other safeguards, the device fetches a witness. Each view of a pause replaces the witness. The wallet already synced after each order.
 
 **Cost.** One or two more queries for those commands, and a write for each sync of a paused account. If signal ends between an order and that read, the device has no witness until it syncs.
+A device that saw a pause but not its end cannot tell after a loss what ended it, and warns that the account is no longer paused.
 
 **Tests.** `TestADeviceRestoresWhatItHasOnlyReadBetweenSyncs` and `TestADeviceRestoresASecondPauseThoughItNeverSawTheFirstEnd`.
