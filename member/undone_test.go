@@ -101,6 +101,35 @@ func TestADeviceThatOnlyReadsAfterALossKeepsItsWitness(t *testing.T) {
 	require.True(t, w.live.Account(w.accounts["ana"]).Devices[0].Lost)
 }
 
+func TestADeviceThatKeepsAnAppointmentFromARushAfterALossKeepsItsWitness(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open ana 100.00 tablet stolen", "open ben 100.00 phone", "phone pays ana 1.00 as r", "tablet takes r")
+	payers := strings.Fields("a b c d e f g h i j")
+	for _, name := range payers {
+		w.play(step{"open", name, "100.00", name})
+	}
+	w.plays("backup")
+	w.order(protocol.Action{Kind: protocol.ReportLost, Account: w.accounts["ana"], Device: w.phones["stolen"].Device.Identity().Device})
+	w.plays("wait 2s")
+	for _, name := range payers {
+		for range 500 {
+			fixture.Must(w.phones[name].Device.Spend(device.Bill{To: w.accounts[name], Amount: 1}))
+		}
+		fixture.Must(w.client().Sync(t.Context(), w.phones[name].Device, 0))
+	}
+	d := w.phones["tablet"].Device
+	appointment := fixture.Must(w.client().Exchange(t.Context(), d, client.Plan{Why: client.ForNews, Lines: 1})).Appointment
+	require.True(t, appointment.AtNode())
+	seen := w.live.Height()
+	for w.goOnFromBackup(); w.live.Height() <= seen; {
+		w.live.Pass(time.Second)
+	}
+	_, err := w.client().Exchange(t.Context(), d, client.Plan{Keeps: appointment})
+	require.Contains(t, []error{nil, device.ErrOvertaken}, err)
+	w.plays("tablet syncs")
+	require.True(t, w.live.Account(w.accounts["ana"]).Devices[1].Lost)
+}
+
 func TestADeviceRestoresASecondPauseThoughItNeverSawTheFirstEnd(t *testing.T) {
 	w := newWorld(t)
 	w.plays("open ana 100.00 phone")

@@ -13,4 +13,6 @@ A loss took the report of a stolen phone. The member's other device then read it
 
 **Cost.** One more round of calls, when a device that only reads finds that a pause has ended, a cap has been raised or the recovery key has changed.
 
-**Test.** `TestADeviceThatOnlyReadsAfterALossKeepsItsWitness`.
+A model that read the fix saw that a device which comes back after a rush only reads too.
+
+**Tests.** `TestADeviceThatOnlyReadsAfterALossKeepsItsWitness` and `TestADeviceThatKeepsAnAppointmentFromARushAfterALossKeepsItsWitness`.

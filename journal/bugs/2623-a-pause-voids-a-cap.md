@@ -10,7 +10,7 @@ A barred device of a closed account kept its grant in the same way. And `serve` 
 **Cause.** Only the answer to a refill told a device to give credit back, and the ledger gives no such advice with a refusal.
 
 **Fix.** Every exchange that reads the account, and every read of news, now ends with one check. If refills are stopped, the device works out what its cap, the limit and a closing allow, cuts its own grant to that, and tells the committee. Otherwise it syncs if its cap is pending, as before.
-Advice from the ledger would have needed version 3 of the rules, and devices of both releases follow advice only for a request that has won.
+Advice from the ledger would have needed version 3 of the rules, and devices of both releases follow advice only for a request that has won. So a closed account's device now gives its grant back under version 1 too.
 
 **Cost.** A capped device whose refills are stopped reads a day of its statement at each sync, while it has a grant. A device that skips reading its account in a rush cuts its grant only when it next reads.
 A backup that does not know it was restored may cut a grant from which its original has paid. That payment then waits for the pause to end, or for `device honour`, as after any release by such a copy.
