@@ -20,7 +20,7 @@ func (m *member) closeStorageAtNextWrite(failure string) {
 		// No further sync may begin, or the next record might be its own.
 		const later = setTimeout;
 		window.setTimeout = (act, ...rest) => (act.name.startsWith("sync") ? 0 : later(act, ...rest));
-		await (await import("/wallet/sync.js")).sync().catch(() => {});
+		await (await import("/wallet/sync.js")).sync({ read: true }).catch(() => {}); // a routine one takes a slow failure for a full node, and rests
 	}`)
 	m.InWorker(fmt.Sprintf(`{
 		const failure = %q, { put } = IDBObjectStore.prototype;
