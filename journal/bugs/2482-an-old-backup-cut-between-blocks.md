@@ -12,3 +12,6 @@ A cut within a block, or below the last certificate, is noticed, so at most abou
 Once a newer build has backed up into the folder, it has [the file `END`](../where-an-archive-ends.md), and every cut is noticed.
 
 **Test.** `TestABackupOfRelease2ThatIsCutBetweenBlocksSaysSo` in `internal/store/archive`, which is expected to fail.
+
+**Read again** by a model that had not seen the argument, beside the backup code of release 2.0.0. It holds: that release keeps no certificate or checkpoint above the blocks that it copied, and no index.
+It does not cover a backup that ends above its last certificate being called uncertain, but that would say the same of sound backups.
