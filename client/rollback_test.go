@@ -86,11 +86,8 @@ func TestASyncThatIsAlwaysSentRoundAgainEnds(t *testing.T) {
 				if protocol.DecodeEvidence(n.Founding.Ledger, command) != nil {
 					return Reply{}, protocol.NoConflict.Err()
 				}
-				number := requests.Add(1)
+				requests.Add(1)
 				standing := &protocol.Standing{Account: payer.account(), Origin: n.Account(payer.account()).Origin, Device: payer.Identity().Device, Key: protocol.PublicKeyOf(payer.Identity().Key), Request: 1}
-				if code == protocol.StaleRequest { // With a lower one, that verdict would show the device to be a copy.
-					standing.Request += uint64(number)
-				}
 				return n.verdict(command, 0, 1, protocol.Result{Code: code, Standing: standing}), nil
 			}}
 			if code == protocol.Ahead {

@@ -208,11 +208,6 @@ func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protoco
 		status, err := d.Adopt(f)
 		if err == nil && status.Confirmed < offer.Through {
 			err = cmp.Or(verdict, protocol.Gap).Err()
-		} else if err == nil && verdict == protocol.StaleRequest && f.Result.Standing.Request < offer.Request {
-			// Its number was new, so it lacked an entry. One that waits is not in the Standing.
-			if err = d.Outrun(offer); err != nil {
-				return Synced{}, nil, err
-			}
 		}
 		if err != nil || !offer.More {
 			synced := Synced{Status: status, Refusal: verdict, Balance: f.Balance(offer.Command), Rush: f.Result.Rush}

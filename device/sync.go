@@ -14,7 +14,6 @@ import (
 type Offer struct {
 	Command []byte
 	Through uint64 // the last entry that it hands over
-	Request uint64 // the number of its request, or 0
 	// More says that the log goes on beyond one segment. Make another
 	// offer once it is confirmed.
 	More    bool
@@ -131,7 +130,6 @@ func (d *Device) offer(r protocol.Request) Offer {
 	return Offer{
 		Command: sync.Sign(d.Ledger, key[:], through.Head),
 		Through: last,
-		Request: r.Number,
 		Fetches: r.Fetch > 0,
 		More:    last < d.log.end.Seq,
 	}
@@ -176,16 +174,6 @@ func (d *Device) GiveBack(advice *protocol.Standing) (protocol.Amount, error) {
 		d.notify(Notice{Kind: GaveBack, Why: protocol.Code(advice.Why.String()), Amount: spare})
 		d.noteCore()
 		return spare, nil
-	})
-}
-
-// Outrun takes in that the ledger knows of an entry beyond an offer's. It fails with RestoredCopy unless this device has made one since.
-func (d *Device) Outrun(o Offer) error {
-	return d.do(func() error {
-		if d.log.end.Seq > o.Through {
-			return nil
-		}
-		return d.stop(copied)
 	})
 }
 

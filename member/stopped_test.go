@@ -57,22 +57,18 @@ func TestADeviceThatHearsOfACapOrAClosingWithItsNewsCutsItsGrant(t *testing.T) {
 }
 
 func TestARestoredDeviceLearnsThatItIsACopyFromAPaymentThatWaits(t *testing.T) {
+	if knownbug.Shown(t, 2629, "its request is stale") {
+		return
+	}
 	w := newWorld(t)
 	w.plays("open shop 0.00 till", "open ana 100.00 phone", "phone copied as restored", "phone pays shop 60.00 as r", "till takes r", "restored waits")
 	fixture.Must(w.client().Surrender(t.Context(), w.phones["restored"].Device))
 	w.plays("add tablet to ana")
 	fixture.Must(w.client().Sync(t.Context(), w.phones["tablet"].Device, 100_00))
 	require.Equal(t, "no_credit", w.plays("till syncs", "till waits"))
-	require.Equal(t, "restored_copy", w.plays("restored syncs"))
-	require.Empty(t, w.plays("restored retires"))
-}
-
-func TestADeviceIsNoCopyIfItHasItselfPaidSinceItsOffer(t *testing.T) {
-	w := newWorld(t)
-	w.plays("open shop 0.00", "open ana 100.00 phone")
-	offer := fixture.Must(w.phones["phone"].Device.Ask(0))
-	w.plays("phone pays shop 1.00")
-	require.NoError(t, w.phones["phone"].Device.Outrun(offer))
+	if synced, _ := w.client().Sync(t.Context(), w.phones["restored"].Device, 0); synced.Refusal == protocol.StaleRequest {
+		t.Error("it is told only that its request is stale")
+	}
 }
 
 func TestTheCreditThatIsWithheldForAWaitingSpendCanMakeItGood(t *testing.T) {

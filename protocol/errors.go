@@ -99,7 +99,7 @@ var verdicts = []struct {
 	{OverGrant, "the device spent beyond its grant, and is barred; ask the stewards"},
 	{BadTail, "the device sealed rubbish into the receipt, and is barred; ask the stewards"},
 	{AlreadyConfirmed, "the device's log is already confirmed that far; see the statement"},
-	{StaleRequest, "the device has made a newer request; sync again"},
+	{StaleRequest, "the device has made a newer request, so sync again; if this lasts, it was restored from a backup, and gets no credit while a payment that it has forgotten waits to be paid"},
 	{Held, "the device's grant cannot be renewed, since it has expired or the account is closed; surrender it, and sync for a new one"},
 	{NoCredit, "the account has no free credit; sync or surrender its other devices, or ask for a higher limit; if payments wait though it has some, see `tallyline device honour --help`"},
 	{Barred, "the device is barred for cheating and gets no refill; replace it"},
