@@ -77,6 +77,9 @@ func (s *Storage) copyTo(fresh *Storage, config device.Config, files []string) e
 		return s.notMoved(err)
 	}
 	return d.Leave(fresh, func(record []byte) error {
+		if fresh.unstamped != nil {
+			return s.notMoved(fresh.unstamped)
+		}
 		log, _ := encodeLog(record, marker{})
 		err := fresh.put(movedName, bytes.NewReader(log))
 		if err != nil {

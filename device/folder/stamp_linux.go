@@ -2,9 +2,11 @@ package folder
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,20 +16,35 @@ import (
 // neither a change of owner or mode nor a move within the file system alters it.
 // A backup that is written over the folder leaves that time as it is, so it gets a stamp that no file has.
 // That lasts at least until the next write, in which the device records that it is a copy.
+// If the disk fails to say, nothing more is written to the log in this turn, and the next begins afresh.
 func (s *Storage) Stamp() int64 {
-	if s.overwritten() {
-		return -1
+	stamp, err := s.readStamp()
+	if err != nil {
+		s.seen, s.unstamped = marker{}, fmt.Errorf("checking that %s is not a copy: %w", s.dir, err)
+	}
+	return stamp
+}
+
+func (s *Storage) readStamp() (int64, error) {
+	if overwritten, err := s.overwritten(); err != nil {
+		return 0, err
+	} else if overwritten {
+		return -1, nil
 	}
 	path := filepath.Join(s.dir, stampName)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		f, err := s.disk.Create(stampName)
-		if err != nil || errors.Join(writeSynced(f, []byte(stampText), 0), f.Close(), s.disk.Sync()) != nil {
-			return 0
+		if err := s.put(stampName, strings.NewReader(stampText)); err != nil {
+			return 0, err
 		}
 	}
 	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		return 0
+	switch err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat); err {
+	case nil, unix.ENOSYS, unix.EPERM, unix.EACCES, unix.EINVAL, unix.EOPNOTSUPP, unix.ENOENT: // an old kernel or a sandbox may refuse the call
+	default:
+		return 0, err
 	}
-	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+	if stat.Mask&unix.STATX_BTIME == 0 {
+		return 0, nil
+	}
+	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec), nil
 }

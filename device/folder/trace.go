@@ -39,9 +39,9 @@ func (s *Storage) traces() (latest, own trace, err error) {
 }
 
 // overwritten reports whether the log is back at a marker that the folder had left behind.
-func (s *Storage) overwritten() bool {
+func (s *Storage) overwritten() (bool, error) {
 	latest, own, err := s.traces()
-	return err == nil && (own.count != 0 && own.count < latest.count || s.seen.precedes(latest.stamp))
+	return own.count != 0 && own.count < latest.count || s.seen.precedes(latest.stamp), err
 }
 
 // leaveTrace ignores failures, since the records are safe without it. The next Unlock tries again.

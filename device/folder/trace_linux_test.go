@@ -5,12 +5,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func (d *fakeDisk) backup() map[string]*inode {
@@ -24,7 +26,7 @@ func (d *fakeDisk) backup() map[string]*inode {
 func (d *fakeDisk) looksOverwritten() bool {
 	s := d.open()
 	fixture.Must(read(s))
-	return s.overwritten()
+	return fixture.Must(s.overwritten())
 }
 
 func TestOnlyABackupMakesAFolderLookOverwritten(t *testing.T) {
@@ -117,4 +119,43 @@ func TestADeviceWhoseTraceIsStuckOrDeletedGoesOnPaying(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(dir.path(latest.name())))
 	}
+}
+
+// unlistedOnce fails the first time that it is to list its names.
+type unlistedOnce struct {
+	disk
+	failed bool
+}
+
+func (u *unlistedOnce) Names() ([]string, error) {
+	if u.failed {
+		return u.disk.Names()
+	}
+	u.failed = true
+	return nil, syscall.EIO
+}
+
+func TestAStampThatCannotBeReadLetsNoCopyPayAndStopsNoOriginal(t *testing.T) {
+	for _, want := range []protocol.Code{protocol.OK, device.RestoredCopy} {
+		disk := newFakeDisk()
+		m, d := newMarket(t, disk.open())
+		backup, bill := disk.backup(), device.Bill{To: m.shop, Amount: 1}
+		if fixture.Must(d.Pay(bill)); want == device.RestoredCopy {
+			disk.names[logName] = backup[logName]
+		}
+		s := disk.open()
+		s.disk = &unlistedOnce{disk: disk}
+		_, err := fixture.Must(device.Open(s, m.config)).Pay(bill)
+		require.Equal(t, want, protocol.CodeOf(err))
+	}
+}
+
+func TestAMoveThatCannotReadItsNewStampFailsAndCanBeRepeated(t *testing.T) {
+	from, to := t.TempDir(), t.TempDir()
+	m, _ := newMarket(t, Open(from))
+	fresh := Open(to)
+	fresh.disk = &unlistedOnce{disk: fresh.disk}
+	require.ErrorIs(t, Open(from).move(fresh, m.config, nil), syscall.EIO)
+	require.NoError(t, Move(from, to, m.config))
+	fixture.Must(fixture.Must(device.Open(Open(to), m.config)).Pay(device.Bill{To: m.shop, Amount: 1}))
 }
