@@ -14,8 +14,8 @@ import (
 // A millPhone has the mill's wallet of release 2.0.0, and no signal.
 type millPhone struct {
 	*browsertest.Phone
-	origin, receipt string
-	steps           int
+	origin, receipt, path string
+	steps                 int
 }
 
 func millDatabases(t *testing.T) string {
@@ -27,17 +27,18 @@ func millDatabases(t *testing.T) string {
 func newMillPhone(t *testing.T, engine browsertest.Engine) *millPhone {
 	l := replayLedger(t, businessData+"ledger", 2)
 	p := &millPhone{Phone: browsertest.NewPhone(t, engine), origin: l.serve(t).Origin, receipt: l.texts["the mill's receipt"]}
-	p.Open(p.origin + "/icon.svg")
-	p.Await("the old records", restoreStores, millDatabases(t))
+	require.Equal(t, "true", p.at("/icon.svg", "true", restoreStores, millDatabases(t)))
 	return p
 }
 
 // at runs a script once, in a page of the wallet's origin. It returns the script's result, or its failure's code.
 func (p *millPhone) at(path, ready, script string, args ...any) string {
-	p.Until("the page "+path, `(path) => {
-		if (location.pathname === path) return `+ready+`;
-		if (!window.leaving) (window.leaving = true), location.replace(path);
-	}`, path)
+	if p.path != path { // A worker can outlive its page, with a transaction open.
+		p.Kill()
+		p.Open(p.origin + path)
+		p.path = path
+	}
+	p.Until("the page "+path, `(path) => location.pathname === path && `+ready, path)
 	p.steps++
 	return p.Await(fmt.Sprint("step ", p.steps), `(...args) => (`+script+`)(...args).then((result) => result ?? "done", (error) => error.code || String(error))`, args...)
 }
@@ -51,8 +52,8 @@ func (p *millPhone) inWallet(script string, args ...any) string {
 // The script also gets the rows as they were each earlier time.
 func (p *millPhone) inDatabase(script string, args ...any) string {
 	return p.at("/icon.svg", "true", `async (...args) => {
-		const done = (r) => new Promise((resolve, reject) => { r.onsuccess = r.oncomplete = () => resolve(r.result); r.onerror = reject; });
-		const opening = indexedDB.open("backups");
+		const done = (r) => new Promise((resolve, reject) => { r.onsuccess = r.oncomplete = () => resolve(r.result); r.onerror = r.onabort = () => reject(r.error); });
+		const opening = indexedDB.open("backups"), strict = { durability: "strict" };
 		opening.onupgradeneeded = () => opening.result.createObjectStore("all", { autoIncrement: true });
 		const backups = await done(opening), earlier = await done(backups.transaction("all").objectStore("all").getAll());
 		const database = await done(indexedDB.open((await indexedDB.databases()).find(({ version }) => version === 2).name)), rows = {};
@@ -60,9 +61,9 @@ func (p *millPhone) inDatabase(script string, args ...any) string {
 			const store = database.transaction(name).objectStore(name), [keys, values] = await Promise.all([store.getAllKeys(), store.getAll()].map(done));
 			rows[name] = keys.map((key, i) => [key, values[i]]);
 		}
-		await done(backups.transaction("all", "readwrite").objectStore("all").add(rows).transaction);
+		await done(backups.transaction("all", "readwrite", strict).objectStore("all").add(rows).transaction);
 		(`+script+`)(rows, earlier, ...args);
-		const t = database.transaction(Object.keys(rows), "readwrite");
+		const t = database.transaction(Object.keys(rows), "readwrite", strict);
 		for (const name in rows) t.objectStore(name).clear(), rows[name].forEach(([key, value]) => t.objectStore(name).put(value, key));
 		await done(t);
 	}`, args...)
@@ -83,6 +84,7 @@ func TestLong_RandomDamageToEachBrowsersStoreOfPagesLosesNothing(t *testing.T) {
 		`row[1] = row[1].slice(0, at)`,
 		`row[1][at] ^= 1`,
 		`rows.pages.shift()`,
+		`rows.pages.at(-1)[1] = JSON.parse(JSON.stringify(rows.pages.at(-1)[1]).replace(/\d+/, (n) => Number(n) + 64))`, // the log's trace
 	}
 	for name, engine := range browsertest.Engines {
 		t.Run(name, func(t *testing.T) {

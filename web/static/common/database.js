@@ -12,6 +12,12 @@ import { joined, Pages } from "./pages.js";
 const emptyHead = { first: 0, next: 0 };
 const deviceLog = "device";
 
+/**
+ * A trace has its number twice, so that one which is damaged stops no wallet.
+ * @param {number[] | undefined} trace
+ */
+const numberIn = (trace) => (trace?.[0] === -trace?.[1] ? trace[0] : 0);
+
 /** Chromium fails like this when a large record's file is gone or cut short. The record then counts as missing. */
 const noneIfLost = (error) => (error.name === "NotReadableError" || error.message.includes("large IndexedDB value") ? [] : Promise.reject(error));
 
@@ -121,7 +127,7 @@ class List {
     this.#seenIn = transaction.db;
     const head = await this.#readHead(transaction);
     if (this.#head && head.next === this.#head.next) return null;
-    this.wasPutBack = this.#name === deviceLog && (await result(transaction.objectStore("pages").get(deviceLog))) > head.next;
+    this.wasPutBack = this.#name === deviceLog && numberIn(await result(transaction.objectStore("pages").get(deviceLog))) > head.next;
     let records = await result(transaction.objectStore("records").getAll(this.#below(Infinity))).catch(noneIfLost);
     if (head === emptyHead && (this.wasPutBack || records.length)) return { records: [], expected: records.length || 1 }; // it must not pass for a new list
     if (this.#key) records = (await Promise.all(joinPieces(records).map((record, i) => this.#decrypt(record, head.first + i)))).filter(Boolean);
@@ -141,7 +147,7 @@ class List {
       pieces.forEach((piece, i) => records.add(piece, [this.#name, next, i]));
       records.delete(this.#below(first));
       transaction.objectStore("heads").put(head, this.#name);
-      if (this.#name === deviceLog) transaction.objectStore("pages").put(head.next, deviceLog);
+      if (this.#name === deviceLog) transaction.objectStore("pages").put([head.next, -head.next], deviceLog);
     });
     this.#head = head;
   }
