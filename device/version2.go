@@ -67,6 +67,10 @@ func (o *version2) read(home Home) (err error) {
 
 // rewrite puts the rows in their present forms, still in memory.
 func (o *version2) rewrite(d *Device) error {
+	// That release noted no bill in its record. But it learnt of a turn only from a view of the account, which it put in the table.
+	if stage, _ := sales.CopyStageOf(o.rows); stage == sales.NoRows && d.turns != nil {
+		o.whole = false
+	}
 	if o.whole {
 		if err := d.transact(o.rows, (*sales.Table).BeginCopy); !errors.Is(err, ordered.ErrCorrupt) {
 			return err

@@ -1,12 +1,14 @@
 package member_test
 
 import (
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device/sales"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
@@ -63,5 +65,40 @@ func TestADeviceThatIsAddedAfterARequestWasPaidDoesNotPayItAgain(t *testing.T) {
 	require.Empty(t, w.plays("open shop 100.00 till", "open ana 100.00 phone", "till pays ana 50.00", "till syncs", "till requests 9.00 as q", "phone pays q online"))
 	if w.plays("add tablet to ana", "tablet syncs", "tablet pays q online") == "" {
 		t.Error("the request was paid twice")
+	}
+}
+
+func TestACheatsSaleThatIsMadeGoodPaysItsBillThoughTheShopHasTwoTills(t *testing.T) {
+	if knownbug.Shown(t, 2666, "the bill that was made good is refused") {
+		return
+	}
+	said := newWorld(t).plays("open patron 100.00 donor", "donor pays -1 50.00", "donor syncs", "open shop 0.00 till second", "open ben 0.00", "open ana 100.00 phone",
+		"till bills 10.00 named a as q", "phone copied as twin", "twin pays q as r", "till takes r", "phone pays ben 1.00", "phone syncs",
+		"till syncs", "make-good r", "till syncs", "till finds a")
+	if said != "confirmed 10.00" {
+		t.Errorf("the bill that was made good is %s", said)
+	}
+}
+
+func TestMakingGoodASaleBehindAGapPaysNoOtherTillsBill(t *testing.T) {
+	if knownbug.Shown(t, 2666, "the other till's bill is confirmed") {
+		return
+	}
+	said := newWorld(t).plays("open shop 0.00 till second", "open ben 0.00", "open ana 100.00", "add phone to ana", "backup", "phone syncs", "phone pays ben 1.00", "phone syncs",
+		"till bills 10.00 named a as q", "second bills 10.00 named b as q2", "phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes r2",
+		"restore", "add new to ana replacing phone", "till syncs", "make-good r from ana", "second syncs", "second syncs", "second finds b")
+	if strings.HasPrefix(said, "confirmed") {
+		t.Errorf("the other till's bill is %s", said)
+	}
+}
+
+func TestABillThatTheSecondReleasesTableHasLostIsNoticed(t *testing.T) {
+	if knownbug.Shown(t, 2664, "is gone, with no notice") {
+		return
+	}
+	a, _ := copyFrozen(t, "../testdata/frozen/billed").open(math.MaxInt)
+	fixture.Must(a.Issued("first"))
+	if _, err := a.Issued("second"); err != nil && len(fixture.Must(a.Device.Notices())) == 0 {
+		t.Error("the second bill is gone, with no notice")
 	}
 }

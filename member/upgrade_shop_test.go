@@ -120,6 +120,16 @@ func TestLong_DamageToTheFrozenShopsTableIsNeverSilent(t *testing.T) {
 	require.Greater(t, withReceipt, noticed*9/10, "only damage to its own row costs the receipt")
 }
 
+func TestTheSecondReleasesTableIsMissedThoughItHadOnlyBills(t *testing.T) {
+	f := copyFrozen(t, "../testdata/frozen/billed")
+	inFolder(f.dir).replace(0, nil)
+	for range 2 {
+		a, _ := f.open(math.MaxInt)
+		require.Equal(t, []device.Notice{{Kind: device.ListUnreadable}}, fixture.Must(a.Device.Notices()))
+		fixture.Must(a.Device.Pay(device.Bill{To: 2, Amount: 1}))
+	}
+}
+
 func TestTheFrozenShopsEventsDoNotComeAgainUnderNewIDs(t *testing.T) {
 	for _, putBack := range []bool{false, true} {
 		f := copyFrozenShop(t)
