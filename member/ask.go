@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
@@ -44,9 +42,13 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 		ctx, cancel = context.WithTimeout(ctx, askAtCounter)
 		defer cancel()
 	}
-	var account *protocol.AccountView
-	d.answered = c.IfSignal(ctx, func(ctx context.Context, c *client.Client) (err error) {
-		account, err = a.fetchParts(ctx, c, *d)
+	heard, _ := a.Device.LastHeard()
+	account := heard.Account // which must do if there is no time to read it
+	d.answered = c.IfSignal(ctx, func(ctx context.Context, c *client.Client) error {
+		err := a.fetchParts(ctx, c, *d)
+		if err == nil {
+			account = cmp.Or(a.accountNow(ctx, c, d.patience()), account)
+		}
 		return err
 	}) == nil
 	d.answered, d.waited = a.weigh(d) == nil && d.answered, time.Since(began)
@@ -83,54 +85,41 @@ func (a Account) othersPayIn(account *protocol.AccountView) bool {
 	})
 }
 
-// fetchParts keeps a request's confirmed payments, and reads the account beside them, which adds no round trip.
-func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) (account *protocol.AccountView, _ error) {
-	top, err := a.latest(ctx, c, d.patience())
+// accountNow follows another read, whose height and connection it uses, so it takes one round trip. It returns nil if it fails.
+func (a Account) accountNow(ctx context.Context, c *client.Client, patience time.Duration) *protocol.AccountView {
+	ctx, cancel := client.Patiently(ctx, patience)
+	defer cancel()
+	view, err := c.ReaderOf(a.Device).Read(ctx, protocol.Query{Kind: protocol.QueryAccount, Account: a.Device.Identity().Account, Height: c.Newest().Height})
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	var beside errgroup.Group
-	beside.Go(func() (err error) {
-		ctx, cancel := client.Patiently(ctx, d.patience())
-		defer cancel()
-		account, err = c.ReaderOf(a.Device).Account(ctx, a.Device.Identity().Account)
-		return err
-	})
-	err = a.fetchSpendsTo(ctx, c, d.patience(), top, protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
-		return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
-	})
-	err = cmp.Or(err, beside.Wait())
-	return account, err
+	return view.Account
 }
 
-// latest returns the newest height. A liar can use all its patience, so the reads that follow have time of their own.
-func (a Account) latest(ctx context.Context, c *client.Client, patience time.Duration) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	latest, err := c.Latest(ctx)
-	return latest.Height, cmp.Or(err, a.Device.Learn(c.Roster()))
+func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) error {
+	return a.fetchSpends(ctx, c, d.patience(), protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
+		return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
+	})
 }
 
 // fetchSpends reads what the table lacks of the statement since a time, and keeps the spends that are wanted.
 // It leaves the other lines to the next sync, which must report them.
 func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) error {
-	top, err := a.latest(ctx, c, patience)
-	if err != nil {
+	first, cancel := context.WithTimeout(ctx, patience) // A liar can use all of this, so the read has time of its own.
+	defer cancel()
+	latest, err := c.Latest(first)
+	if err = cmp.Or(err, a.Device.Learn(c.Roster())); err != nil {
 		return err
 	}
-	return a.fetchSpendsTo(ctx, c, patience, top, made, wanted)
-}
-
-func (a Account) fetchSpendsTo(ctx context.Context, c *client.Client, patience time.Duration, top uint64, made protocol.Time, wanted func(protocol.Entry) bool) error {
 	known, err := a.Device.Statement()
-	span := sales.Gap{Top: top}
+	span := sales.Gap{Top: latest.Height}
 	if made == 0 { // Another program made the reference. It has no date, and is not worth the whole history.
 		made = known.Floor.At + 1
 	}
 	if known.HasSince(made) {
 		span.Since = known.Top
 	}
-	ctx, cancel := client.Patiently(ctx, patience)
+	ctx, cancel = client.Patiently(ctx, patience)
 	defer cancel()
 	for more := true; err == nil && more; {
 		var page sales.Page
@@ -148,6 +137,11 @@ func (a Account) fetchSpendsTo(ctx context.Context, c *client.Client, patience t
 // Tell has the payment of a single request confirmed, if Ask found that another device could pay that too. It fails as HandOver does.
 // Only a link's payer also waits for a refill.
 func (a Account) Tell(ctx context.Context, c *client.Client, d Draft, paid *Paid) error {
+	if !d.asked { // An earlier program made the payment, so it asks only to learn of other devices.
+		if d.tells = d.Afar || d.Single && a.hasOtherPayers(); !d.tells {
+			a.Ask(ctx, c, &d)
+		}
+	}
 	if !d.tells {
 		return nil
 	}

@@ -136,3 +136,38 @@ func confirmPastHalfTheBudget(t *testing.T) {
 	took, _ := pay("requests")
 	require.Zero(t, took)
 }
+
+// accountless nodes answer one read, which is the statement's.
+type accountless struct {
+	clienttest.Nodes
+	reads *atomic.Int32
+}
+
+func (n accountless) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
+	if n.reads.Add(1) > 1 {
+		return nil, throttle.Sleep(ctx, time.Hour)
+	}
+	return n.Nodes.Read(ctx, node, query)
+}
+
+func TestADeviceThatKnowsOfAnotherHasItsPaymentConfirmedThoughItsAccountIsReadTooLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.household()
+		require.NoError(t, w.payOver(accountless{clienttest.Nodes{Committee: w.live}, new(atomic.Int32)}, w.phones["phone"]))
+		require.Equal(t, "9.00", w.plays("balance shop"))
+	})
+}
+
+func TestAPaymentThatIsShownAgainIsConfirmedWithNoQuestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.household()
+		phone, nodes := w.phones["phone"], accountless{clienttest.Nodes{Committee: w.live}, new(atomic.Int32)}
+		draft := fixture.Must(phone.Read(w.requests["q"].Text))
+		paid := fixture.Must(phone.Pay(t.Context(), nil, device.Name{Text: "hay"}, draft))
+		require.NoError(t, phone.Tell(t.Context(), client.New(w.live.Founding, nodes, client.Options{}), draft, &paid))
+		require.Equal(t, "9.00", w.plays("balance shop"))
+		require.Zero(t, nodes.reads.Load())
+	})
+}

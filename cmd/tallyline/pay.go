@@ -211,7 +211,6 @@ func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() 
 	return once(p.cmd, what, func(name device.Name) (cli.Result, error) {
 		saved, found, err := d.PaidAs(name)
 		if found && err == nil { // the command may have been killed before it did this
-			p.ask(d)
 			err = p.tell(d, &saved)
 		}
 		if found && err != nil {

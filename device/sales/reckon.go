@@ -35,7 +35,7 @@ func (t *Table) reckon(b Issued) *Issued {
 	b.Payments = append(b.Payments, payments...)
 	b.replay(t.othersRefunds(parts), known, func(p Transfer, refund *Sale) bool {
 		row := rows[p.spend()]
-		return row != nil && t.cameAfter(row, p.line, refund)
+		return row != nil && refund.Ref != ofAPaidBill && t.madeAt(row) > t.madeAt(refund)
 	})
 	b.sortRefunds(known)
 	b.addUp()
@@ -146,6 +146,7 @@ func (t *Table) othersRefunds(parts []part) (refunds []*Sale) {
 }
 
 // replay brings known up to what the device would have known if it had heard of each of some refunds at once, and not together with later payments.
+// It may have heard of a later payment first, which cameAfter tells by the dates.
 func (b *Issued) replay(refunds []*Sale, known map[string]Transfer, cameAfter func(p Transfer, refund *Sale) bool) {
 	refunded := map[string]protocol.Amount{}
 	for _, r := range refunds {
@@ -177,11 +178,6 @@ func (b *Issued) replay(refunds []*Sale, known map[string]Transfer, cameAfter fu
 func (p Transfer) confirmedBefore(refund *Sale, original Transfer) bool {
 	return p.line != Line{} && p.line.Stamp.Height <= refund.Line.Stamp.Height &&
 		(p.line.Stamp.Height <= original.line.Stamp.Height || refund.Ref == ofAPaidBill || p.line.At.Add(ShowWithin).Std().Unix() < refund.Time)
-}
-
-// cameAfter reports whether both the ledger's order and the dates put a payment after a refund. A till may have taken its receipt before it heard of that refund.
-func (t *Table) cameAfter(payment *Sale, confirmed Line, refund *Sale) bool {
-	return (confirmed == Line{} || confirmed.Stamp.Height > refund.Line.Stamp.Height) && refund.Ref != ofAPaidBill && t.madeAt(payment) > t.madeAt(refund)
 }
 
 // covered reports whether the bill is paid, if the payments that are pending turn out to be good.

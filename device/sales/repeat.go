@@ -1,6 +1,7 @@
 package sales
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -45,15 +46,21 @@ func (t *Table) lastPaid(to protocol.AccountID, since, dated protocol.Time, pass
 // madeAt estimates when a spend was made, in the ledger's time. That is its payer's date, if that falls between its grant and its confirmation,
 // and otherwise the latest that it can have been.
 func (t *Table) madeAt(s *Sale) protocol.Time {
-	date, latest := protocol.Time(min(s.Time, lastDate)*1000), t.Now
-	if s.Device == t.Device {
-		date += t.Now - t.Wall
-	}
+	latest := t.Now
 	if s.Has(Listed) {
 		latest = s.Line.At
 	}
-	if earliest := max(s.GrantedAt, latest.Add(-2*t.Roster.Committee().GrantLifetime)); date < earliest.Add(-ShowWithin) || date > latest.Add(ShowWithin) {
-		return latest
+	earliest := cmp.Or(s.GrantedAt, latest.Add(-2*t.Roster.Committee().GrantLifetime))
+	believed := func(date protocol.Time) protocol.Time {
+		if date < earliest.Add(-ShowWithin) || date > latest.Add(ShowWithin) {
+			return 0
+		}
+		return date
 	}
-	return date
+	date := protocol.Time(min(s.Time, lastDate) * 1000)
+	made := believed(date)
+	if s.Device == t.Device { // its clock may have been as wrong then as it is now
+		made = max(made, believed(date+t.Now-t.Wall))
+	}
+	return cmp.Or(made, latest)
 }

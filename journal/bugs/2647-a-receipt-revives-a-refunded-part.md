@@ -8,8 +8,8 @@ Found by: a model that tested the clients.
 
 **Cause.** The till put every payment that it already knew of before another device's refund, so the refund seemed a discount on a paid bill.
 
-**Fix.** A known payment counts as later than a newly heard refund if both the ledger's order and the dates say so. The order alone would reopen a discounted bill whose last payer syncs late.
+**Fix.** A known payment counts as later than a newly heard refund if the dates say so, and the refund does not say that the bill was paid. The ledger's order would reopen a discounted bill whose last payer syncs late. Demanding both was tried first, and a tester got round it with a refund that synced last.
 
-**Cost.** The dates rest on two clocks. If they put a discount before a last part that is confirmed only after it, the till asks for the discount again. If they err the other way, by more than the time between the refund and the part, the till still takes the refund for a discount. Nothing else orders two spends that were made apart.
+**Cost.** The dates rest on two clocks. If they put a discount before a last part that the refunding device had not heard of, the till asks for the discount again. If they err the other way, by more than the time between the refund and the part, the till still takes the refund for a discount. Nothing else orders two spends that were made apart.
 
-**Tests.** The transcripts "A part that was paid back does not count because the till has since taken a receipt" and "But a discount is one, though the last part's payer syncs only after it".
+**Tests.** The transcripts "A part that was paid back does not count because the till has since taken a receipt", "Nor does a part that was paid back count because its refund is confirmed last" and "But a discount is one, though the last part's payer syncs only after it".

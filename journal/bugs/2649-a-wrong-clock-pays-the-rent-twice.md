@@ -12,4 +12,4 @@ Found by: a model that tested the core.
 
 **Cost.** Adding an order reads up to 2,000 of the payments to its payee. The wallet's question reads those that are dated within the last 27 hours, where it read one hour.
 
-**Tests.** The transcripts "A slow clock hides no payment from an order that is set up again" and "Nor does a wrong clock on the device that paid".
+**Tests.** The transcripts "A slow clock hides no payment from an order that is set up again", "A right date stands though the clock goes wrong afterwards, or the payment is confirmed very late", which a tester of the first fix found, and "Nor does a wrong clock on the device that paid".
