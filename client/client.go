@@ -80,6 +80,7 @@ type Client struct {
 	hurried   chan struct{}
 	hurry     sync.Once
 	fetching  queue
+	asking    queue
 
 	mu      sync.Mutex
 	roster  *protocol.Roster

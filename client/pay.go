@@ -75,6 +75,19 @@ func (c *Client) IfSignal(ctx context.Context, job func(context.Context, *Client
 	return job(ctx, own)
 }
 
+// InTurn is IfSignal for the questions before payments. They take turns, since a node answers only so many of an account's reads in a second.
+// It gives up without running its job if those that are ahead go for so long without progress.
+func (c *Client) InTurn(ctx context.Context, patience time.Duration, job func(context.Context, *Client) error) error {
+	waiting, cancel := Patiently(ctx, patience)
+	defer cancel()
+	release, inTurn := c.asking.take(waiting)
+	defer release()
+	if !inTurn {
+		return waiting.Err()
+	}
+	return c.IfSignal(WithProgress(ctx, func() { c.asking.progress(); progressed(ctx) }), job)
+}
+
 // rankAs takes over what another client knows of the nodes.
 func (c *Client) rankAs(other *Client) {
 	other.mu.Lock()

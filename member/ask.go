@@ -44,7 +44,7 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 	}
 	heard, _ := a.Device.LastHeard()
 	account := heard.Account // which must do if there is no time to read it
-	d.answered = c.IfSignal(ctx, func(ctx context.Context, c *client.Client) error {
+	d.answered = c.InTurn(ctx, 2*d.patience(), func(ctx context.Context, c *client.Client) error {
 		err := a.fetchParts(ctx, c, *d)
 		if err == nil {
 			account = cmp.Or(a.accountNow(ctx, c, d.patience()), account)

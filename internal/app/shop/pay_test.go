@@ -143,3 +143,43 @@ func TestAServiceThatPaysAllDayStaysWithinItsBudgetOfBytes(t *testing.T) {
 		require.Greater(s, fixture.Must(s.till.Device.Status()).Confirmed, uint64(seconds-5))
 	})
 }
+
+// rationed nodes answer ten reads a second between them, in the order of their coming.
+type rationed struct {
+	clienttest.Nodes
+	turn chan struct{}
+}
+
+func (n rationed) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
+	select {
+	case n.turn <- struct{}{}:
+		time.Sleep(100 * time.Millisecond)
+		<-n.turn
+		return n.Nodes.Read(ctx, node, query)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestManyQuestionsAtOnceAreAllAnsweredOrAllGivenUpSoon(t *testing.T) {
+	for _, signal := range []bool{true, false} {
+		inStreet(t, func(s *street) {
+			nodes := rationed{clienttest.Nodes{Committee: s.ledger}, make(chan struct{}, 1)}
+			if !signal {
+				nodes.Link = func(ctx context.Context, _ protocol.Node, _ []byte, _ func()) error {
+					return throttle.Sleep(ctx, time.Hour)
+				}
+			}
+			c, began := client.New(s.ledger.Founding, nodes, client.Options{}), time.Now()
+			var atOnce sync.WaitGroup
+			for i := range 64 {
+				draft := fixture.Must(s.till.Read(fixture.Must(s.farm.Issue(fmt.Sprint(i), 1, "")).Request))
+				draft.Patience = requestPatience
+				atOnce.Go(func() { assert.Equal(s, signal, s.till.Ask(s.Context(), c, &draft)) })
+			}
+			if atOnce.Wait(); !signal {
+				require.LessOrEqual(s, time.Since(began), 3*requestPatience)
+			}
+		})
+	}
+}
