@@ -230,8 +230,8 @@ func approveOrderCommand() *cobra.Command {
 	var namesakes bool
 	cmd := proposalCommand("approve", "Sign a proposal, and have it carried out if that makes enough signatures",
 		func(s *session, p *steward.Proposal) (cli.Result, error) {
-			if p.State == steward.Done {
-				return s.summarize(p), nil
+			if p.State == steward.Done { // An earlier run may have been cut off while it waited.
+				return s.summarize(p), s.mover().AwaitEffect(s.ctx, p.Orders[0].Action)
 			} else if slices.Contains(p.Withdrawn, protocol.PublicKeyOf(s.keys[0])) {
 				return nil, cli.Errorf(protocol.NotAllowed, "you have withdrawn from this proposal for good; propose it afresh")
 			} else if p.State == steward.Declined {

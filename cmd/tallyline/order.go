@@ -357,6 +357,7 @@ func submitOrderCommand() *cobra.Command {
 
 An order takes effect once: submitting it again only repeats the answer.
 A change of committee or of the bylaws must be submitted by a steward, with --key.
+So must the undoing of an import.
 An order that opens accounts needs --key too, to check their names, or else --namesakes.`,
 		Args: cobra.ExactArgs(1),
 	}, 0, func(s *session, args []string) (cli.Result, error) {
@@ -392,6 +393,9 @@ An order that opens accounts needs --key too, to check their names, or else --na
 			return nil, err
 		}
 		all, result := file.orders[len(file.orders)-1].Action, protocol.Result{}
+		if all.Kind == protocol.UndoMove && len(keys) == 0 {
+			return nil, cli.Usagef("only a steward can see that the import's accounts get closed; add --key")
+		}
 		all.Limits = nil // they may take several orders
 		s.sent = true
 		for i, order := range file.orders {
@@ -406,8 +410,11 @@ An order that opens accounts needs --key too, to check their names, or else --na
 			}
 			all.Limits, result = append(all.Limits, order.Action.Limits...), confirmation.Result
 		}
-		return s.doneWith(all, result), nil
+		if len(keys) > 0 {
+			err = steward.Mover{Client: s.Client, Key: keys[0]}.AwaitEffect(s.ctx, all)
+		}
+		return s.doneWith(all, result), err
 	})
-	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "a steward's key `FILE`, to open accounts, or for a change of committee or of the bylaws")
+	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "a steward's key `FILE`, to open accounts or undo an import, or for a change of committee or of the bylaws")
 	return withNamesakesFlag(cmd, &namesakes)
 }

@@ -280,8 +280,10 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 		return nil, fmt.Errorf("part of it has been carried out, %d of its %d orders: %w", p.done, len(p.Orders), err)
 	} else if err != nil {
 		return nil, err
+	} else if p.State == Done {
+		err = Mover{c, key}.AwaitEffect(ctx, orders[0].Action)
 	}
-	return p, nil
+	return p, err
 }
 
 // CheckClerk refuses orders that the clerk could not finish. An earlier try may have carried out the first of them.

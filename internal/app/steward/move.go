@@ -229,6 +229,19 @@ func (m Mover) AwaitCredits(ctx context.Context, books protocol.Books) error {
 	return nil
 }
 
+// AwaitEffect returns once the ledger has done all that follows from an action that it has carried out. A large move takes many blocks.
+func (m Mover) AwaitEffect(ctx context.Context, action protocol.Action) (err error) {
+	if action.Kind == protocol.UndoMove {
+		_, err = m.Settle(ctx)
+	} else if action.Books.Rows > protocol.MoveStep {
+		err = m.AwaitCredits(ctx, action.Books)
+	}
+	if err != nil {
+		return fmt.Errorf("the order is carried out, but the committee may still be settling its accounts: %w", err)
+	}
+	return nil
+}
+
 // causeBlock sends an order that does nothing. The ledger settles some accounts in each block, and an idle committee makes few.
 func (m Mover) causeBlock(ctx context.Context) error {
 	_, err := wasDone(ctx, m.Client, m.Key, protocol.Action{Kind: protocol.Withdraw, Key: protocol.PublicKeyOf(m.Key), Orders: []protocol.Hash{{}}})
