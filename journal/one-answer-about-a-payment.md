@@ -33,8 +33,13 @@ After they had failed on a starved machine, the service's test was made to retry
 The service's test now fails on a 503 that comes any sooner. The usual limits are tested in virtual time, by `TestPaymentsAtOnceNeedNoRetryWhileTheCommitteeAnswers` and `TestTwoSilentNodesLetNoRequestBePaidTwice`. The second showed that a counter's one second left no time to get past two silent nodes, so a client with a deadline now calls other nodes sooner.
 
 Four copies of the two browser tests of paying, on two cores, still fail at the wallet's first load. That is eight browsers and 56 nodes. In a sample of 20 s the idle nodes took over half of both cores, while the threads that Chromium runs at a lower priority had 2 s between them and waited for 160 s.
-Chromium's `--disable-renderer-backgrounding` did not help. With that flag and one test at a time in each copy, all eight runs passed, and the longest first load took 33 s of its 90.
+Chromium's `--disable-renderer-backgrounding` did not help. With that flag and one test at a time in each copy, all eight runs passed, and the longest first load took 33 s of its 90. Later, without the flag, four copies of five tests of paying, bills and standing orders passed with the race detector, again one at a time in each.
 
 ## Leads that did not repeat
 
 Four equal refunds at once gave one answer in each of 25 rounds, as [2017](bugs/2017-a-full-refund-pays-nothing.md) intends. `bookkeeper appoint` was killed nine times, four of them after it had written its key, and each second run finished it, as [1586](bugs/1586-an-unanswered-appointment-is-called-void.md) intends.
+
+## A till that syncs after every sale
+
+A till that ran `sync` 14 times a second got `over_budget` at its 7,051st. From then on one sync worked about every three seconds, and the others were refused at once. That is the stated limit, and we have not changed it.
+A sync could skip its refill while the budget is low, but it would then succeed without the credit that its member ran it for. `serve` reads its news without a refill.
