@@ -10,7 +10,7 @@ Under `account,amount,ref`, a row that ends in `380,40` is either 380.00 with th
 | Believe any heading that names numbers | It pays `410,50` as 410.00 before a column of long invoice numbers, or an empty one. |
 | Refuse, unless the file shows that the column holds such numbers | This was chosen. |
 
-A heading shows it if it is on a closed list, the number has the form that the list gives, and another row has one about as long. The numbers show it if they are all different and fill over half of their range. A row shows it if it can be read in only one way, and has such a number there. Each further number that the comma would have moved must pass the same test.
+A heading shows it if it is on a closed list, the number has the form that the list gives, and another row has one about as long. The numbers show it if they are all different and fill over half of their range, or if every row has one, most are unlike cents and round thousands, and the column is not for notes. A row shows it if it can be read in only one way, and has such a number there. Each further number that the comma would have moved must pass the same test.
 
 A row's own digits now count only against it. Whatever the column holds, the reader refuses `1,250`, `12,000`, a whole amount among others like `380.00`, thousands that leave under a hundredth of the median, and `12,50` among round limits.
 

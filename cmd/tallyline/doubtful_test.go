@@ -68,6 +68,21 @@ func TestAMemberWhoOnlySoundsLikeATotalIsRead(t *testing.T) {
 	}
 }
 
+func TestNoHeadingExcusesACommaThatMovesTheAmount(t *testing.T) {
+	for _, text := range filled("account,%s", "year to date,amount,ref\n@A,950.00,400.00,Jan\n@B,4,800.00,400.00,|last month,amount,ref\n@A,950,1000,Jan\n@B,1,200,1250|"+
+		"hours,amount,ref\n@A,160,1600,Jan\n@B,173,33,1733|amount,dept\n@A,380,Bakery\n@B,412,50\n@C,290,75|amount,ref\n@A,400,1/2 month\n@B,412,50 wages") {
+		assert.ErrorContains(t, readTyped(t, "batch", text), "line 3", text)
+	}
+}
+
+func TestFullColumnsOfNumbersAndEverydayUnitsAreRead(t *testing.T) {
+	for _, text := range append(filled("%s\naccount,amount\n@A,380", "All amounts in Kenya Shillings|Figures in brackets are debts"),
+		filled("account,%s", "amount,Grade\n@A,400,3\n@B,400,3|amount,Invoice No\n@A,400,41\n@B,400,57|Amount (Kshs)\n@A,400|"+
+			"Basic,Extra,amount,YTD\n@A,260,50,310.00,620.00\n@B,400,35,435.00,870.00|hours,amount,ref\n@A,40,380,20451\n@B,38,400,31007")...) {
+		assert.NoError(t, readTyped(t, "batch", text), text)
+	}
+}
+
 func TestAPlainFileOfWagesIsRead(t *testing.T) {
 	for _, text := range append(filled("account,Amount (%s)\n@A,380", "tally|US dollars|Ferrowmere tallies|to be paid|two weeks|hours x rate|kwacha"),
 		"account,amount,hours\n@A,380.25,39\n@B,400,40\n@C,356.75,37", "Payroll - Thousand Oaks Farm\naccount,amount\n@A,380") {

@@ -4,7 +4,7 @@ Found by: the model that fixed the reading of files.
 
 # 2269: a subtotal that looks just like a member opens an account
 
-**How it shows.** After limits of 100, 200, 500 and 700, the row `Riverside,1200` opens an account. So does `South` with a wrong sum, and `Total Riverside` with a wrong sum that is also the limit of two members.
+**How it shows.** After limits of 100, 200, 500 and 700, the row `Riverside,1200` opens an account. So does `South` with a wrong sum, and `Total Riverside` with a wrong sum that is also the limit of two members. After one such row with a wrong sum, later ones with right sums can pass too.
 
 **Cause.** The file is the same, byte for byte, as a right one with a member called Riverside. No reader can treat the two differently.
 

@@ -8,7 +8,7 @@ Found by: a model that tested the reading of files.
 
 **Cause.** [2512](2512-an-old-number-with-an-apostrophe.md) saw through what spreadsheets add to a number, but not through what typists add.
 
-**Fix.** An import compares only a number's letters and digits, and any signs between two digits. It leaves out a label such as `No.` or `Member`, and zeros in front. A letter still makes another number, since that is how two sets of books are kept apart.
+**Fix.** An import compares only a number's letters and digits, and where signs stand between two digits. It leaves out a label such as `No.` or `Member`, and zeros in front. A letter still makes another number, since that is how two sets of books are kept apart.
 
 **Cost.** `A-17` and `A17` cannot be two members.
 

@@ -114,9 +114,7 @@ func TestEqualSubtotalsDoNotVouchForEachOther(t *testing.T) {
 	group, lists := strings.Repeat("Elm,500\n", 4), map[string]string{}
 	for _, labels := range []string{"North district|South district|East district", "Page 1|Page 2|Page 3", "Total Hill|Total Dale|Total Quay", "Hill|Dale|Quay"} {
 		list := "name,limit\n" + group + strings.ReplaceAll(labels, "|", ",2000\n"+group) + ",2000\n"
-		if lists[list] = "and so does line 16"; labels != "Hill|Dale|Quay" {
-			lists[list+"Oak,70"] = "and so does line 16"
-		}
+		lists[list], lists[list+"Oak,70"] = "and so does line 16", "and so does line 16"
 	}
 	wantLists(t, lists)
 }

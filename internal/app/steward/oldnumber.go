@@ -17,7 +17,7 @@ var (
 	wholeNumber   = regexp.MustCompile(`^(\d+)[.,]00?$`)
 	groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2}([.,' \x{2019}\x{a0}\x{202f}]\d{3})+$`)
 	// numberLabel matches a word that only says that a number follows. Letters that touch the digits may name other books, as in NO71.
-	numberLabel = regexp.MustCompile(`^((?i:member|membership|socio|id|no|nr|nro|n[uú]m|number|n[uú]mero)[.:#\pZ]+|(?i:n\.?[°º]|№)[.:\pZ]*)*(N[or](\d))?`)
+	numberLabel = regexp.MustCompile(`^((?i:member|membership|socio|id|no|nr|nro|n[uú]m|number|n[uú]mero)[.:#\pZ]+|(?i:n\.?[°º]|№|id)[-.:\pZ]*)*(N[or](\d))?`)
 	// numberPart matches letters, or digits with whatever stands between them.
 	numberPart = regexp.MustCompile(`[\pL\pM]+|\pN([^\pL]*\pN)?`)
 )
@@ -44,7 +44,11 @@ func oldNumberKey(number string) string {
 		if part = wholeNumber.ReplaceAllString(part, "$1"); groupedNumber.MatchString(part) {
 			part = strings.Join(strings.FieldsFunc(part, func(r rune) bool { return !unicode.IsDigit(r) }), "")
 		}
-		parts[i] = protocol.MemberNoKey(strings.ToLower(part))
+		runs := strings.FieldsFunc(strings.ToLower(part), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
+		for j, run := range runs {
+			runs[j] = protocol.MemberNoKey(run)
+		}
+		parts[i] = strings.Join(runs, "-")
 	}
 	return cmp.Or(strings.Join(parts, ""), protocol.MemberNoKey(number))
 }

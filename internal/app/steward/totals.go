@@ -205,6 +205,7 @@ func (row listed) standsOut(previous listed, section tally, ends bool) bool {
 }
 
 // subtotalsThroughout returns the last row of each group, if the whole list is several groups that each end in their sum.
+// Members may follow, if those sums are far above any member's limit.
 func subtotalsThroughout(list []listed) (totals []listed) {
 	var group tally
 	var all, largest protocol.Amount // the second is of one member
@@ -216,7 +217,8 @@ func subtotalsThroughout(list []listed) (totals []listed) {
 		}
 	}
 	mayBeMember := func(row listed) bool { return row.holders > 1 && row.Limit <= 2*largest || row.isEnrolled() }
-	if len(totals) < 2 || group.terms > 0 || !slices.ContainsFunc(totals, listed.hasOddLimit) && slices.ContainsFunc(totals, mayBeMember) {
+	goesOn := group.terms > 0 && slices.ContainsFunc(totals, func(row listed) bool { return row.Limit <= 2*largest || row.isEnrolled() })
+	if len(totals) < 2 || goesOn || !slices.ContainsFunc(totals, listed.hasOddLimit) && slices.ContainsFunc(totals, mayBeMember) {
 		return nil
 	}
 	return totals

@@ -54,9 +54,6 @@ func (t *Table) cutsIn(r record) (cuts []cut) {
 // isRowIfJoined reports whether some cells would still be a row, with other amounts, if the one at a place were joined to the next.
 func (t *Table) isRowIfJoined(cells []string, at int) bool {
 	changes := t.columnAt(at).Amount
-	if !t.mayHold(at, cells[at]+","+cells[at+1]) {
-		return false
-	}
 	for _, c := range t.columns {
 		place, found := t.places[c.Name]
 		if !found || place <= at {
@@ -108,10 +105,13 @@ func (t *Table) staysInPlace(cells []string, c cut) bool {
 	passedAmount := false
 	for at := c.at + 1; at < len(cells); at++ {
 		passedAmount = passedAmount || t.columnAt(at-1).Amount
-		if mayHaveMoved := at == c.at+1 || isFigure(cells[at]) && t.mayHold(at-1, cells[at]); mayHaveMoved && !t.holds(cells, at) {
+		isFull := t.survey().columns[at].numbers == max(t.survey().rows, 2)
+		switch mayHaveMoved := at == c.at+1 || isFigure(cells[at]) && t.mayHold(at-1, cells[at]); {
+		case !mayHaveMoved && passedAmount:
+			return true
+		case !mayHaveMoved, isFull && (!passedAmount || !t.mayHold(c.at, c.before+","+c.after)):
+		case !t.holds(cells, at):
 			return false
-		} else if !mayHaveMoved && passedAmount {
-			break
 		}
 	}
 	return true
@@ -134,7 +134,7 @@ func (t *Table) looksCut(cells []string, c cut) bool {
 	}
 	others := t.survey().columns[c.at]
 	amount, _ := protocol.ParseAmount(c.before) // its reader refuses a bad one
-	return others.padded || own.Needed && c.marksThousands() && amount < others.median()/100 ||
+	return others.padded || len(c.after) == len("250.75") && len(c.before) == 2 && t.numbers[c.at+1] != sums || own.Needed && c.marksThousands() && amount < others.median()/100 ||
 		own.Round && !others.hasOdd && !isRound(c.before) && isRound(cells[c.at+1])
 }
 

@@ -19,10 +19,9 @@ var (
 		form  *regexp.Regexp
 	}{
 		{sumWords, sums},
-		{timeWords, regexp.MustCompile(`^(0|[1-9]\d{0,2}|\d\d?[.,]\d\d?|1\d\d[.,]\d5?)$`)},
-		{measureWords, regexp.MustCompile(`^(0|[1-9]\d*|\d\d?\.\d+|\d+,[\d.]+)$`)},
-		{protocol.Words("phone tel telephone mobile zip postcode year teléfono telefon"), regexp.MustCompile(`^\d[\d ]{3,}$`)},
-		{protocol.Words("invoice order factura rechnung facture"), regexp.MustCompile(`^\d{3,}$`)},
+		{timeWords, regexp.MustCompile(`^(0|[1-9]\d{0,2}|\d{1,3}[.,]\d\d?)$`)},
+		{measureWords, regexp.MustCompile(`^(0|[1-9]\d*|\d+\.\d+|\d+,[\d.]+)$`)},
+		{protocol.Words("phone tel telephone mobile zip postcode year teléfono telefon"), regexp.MustCompile(`^\+?\d[\d ]{3,}$`)},
 		{protocol.Words("week wk month period semana woche semaine"), regexp.MustCompile(`^([0-4]?\d|5[0-3])$`)},
 		{codeWords, regexp.MustCompile(`^\d+[A-Z]?$`)},
 		{protocol.Words("approved active new paid"), regexp.MustCompile(`^[01]$`)},
@@ -52,8 +51,12 @@ func (t *Table) holds(cells []string, at int) bool {
 	}
 	s, column := t.shapeAt(cells, at), t.survey().columns[at]
 	isNamed := s.kind == dated || s.kind != worded && t.numbers[at] != nil && t.numbers[at].MatchString(cells[at])
+	// Cut amounts in every row would also fill a column, but mostly with two digits or round ones.
+	if rows := t.survey().rows; rows > 1 && column.numbers == rows && 2*column.plain > rows && !HasWord(t.Headings[at], noteWords...) && t.Headings[at] != "" {
+		isNamed = true
+	}
 	alike := column.lengths[s.digits-1] + column.lengths[s.digits] + column.lengths[s.digits+1]
-	return isNamed && (s.digits > 3 || alike >= min(2, t.survey().rows)) || s.kind == whole && column.numbersRows || column.certain[s.class()]
+	return isNamed && (s.digits > 3 || cells[at][0] == '+' || alike >= min(2, t.survey().rows)) || s.kind == whole && column.numbersRows || column.certain[s.class()]
 }
 
 // A shape is how a cell that begins with a number looks.
@@ -112,10 +115,11 @@ type survey struct {
 
 // contents are what one column holds.
 type contents struct {
-	lengths     map[int]int    // how many of its numbers have each count of digits
-	certain     map[shape]bool // the classes that it has in rows which can be read in only one way
-	wholes      []int          // in order of size
-	numbersRows bool           // those are all different, and fill most of their range
+	lengths        map[int]int    // how many of its numbers have each count of digits
+	certain        map[shape]bool // the classes that it has in rows which can be read in only one way
+	numbers, plain int            // how many cells are numbers, and how many of those are unlike cents and round thousands
+	wholes         []int          // in order of size
+	numbersRows    bool           // those are all different, and fill most of their range
 
 	// These are only for a column that is read as amounts.
 	amounts []protocol.Amount // in order of size
@@ -165,7 +169,12 @@ func (c *contents) add(cell string, s shape, isCertain bool) {
 	if s.kind != worded {
 		c.lengths[s.digits]++
 	}
-	if isCertain {
+	if s.kind <= numeric {
+		if c.numbers++; s.digits > 6 || s.kind == whole && s.digits != 2 && !isRound(cell) {
+			c.plain++
+		}
+	}
+	if isCertain && (s.kind != worded || !restOfCode.MatchString(cell[s.digits:])) {
 		c.certain[s.class()] = true
 	}
 	if n, err := strconv.ParseUint(cell, 10, 31); err == nil {

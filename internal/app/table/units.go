@@ -93,15 +93,15 @@ func (c Column) unitOf(heading string) (unit string, plain bool) {
 	return unit, !turnsSign && !strings.ContainsAny(name+note, "%‰")
 }
 
-// isWholeUnit reports whether some words that name a unit are known to name a whole one.
-func isWholeUnit(words string) bool {
+// namesWholeUnit reports whether some words that state a unit have a known one among them, or no unknown word.
+func namesWholeUnit(words string) bool {
 	_, plain := Column{}.unitOf("(" + words)
-	return plain
+	return plain || HasWord(words, ownUnits...) || HasWord(words, "currency", "credits") || slices.ContainsFunc(wordsAsTyped(words), IsCurrency)
 }
 
 // namesScale reports whether a line of prose speaks of parts or multiples of a unit, as "Ten Cent Store" does not.
 func namesScale(line string) bool {
-	if stated := statedUnit.FindStringSubmatch(line); stated != nil && !isWholeUnit(stated[1]) {
+	if stated := statedUnit.FindStringSubmatch(line); stated != nil && !namesWholeUnit(stated[1]) && !startsWith(stated[1], styleWords) {
 		return true
 	}
 	line = noScale.ReplaceAllString(line, " ")
@@ -159,7 +159,7 @@ func (t *Table) unitChecks() (checks []rowCheck) {
 		checks = append(checks, func(cells []string) error {
 			switch unit := cells[at]; {
 			case beside && len(strings.Fields(unit)) > 2:
-			case namesScale(unit), ofMoney && unit != "-" && !isWholeUnit(unit):
+			case namesScale(unit), ofMoney && unit != "-" && (!namesWholeUnit(unit) || slices.ContainsFunc(wordsAsTyped(unit), isScale)):
 				return fmt.Errorf("its unit is %.40q; write plain amounts like 12.50, and remove the column %.40q", unit, t.Headings[at])
 			case unit == "" || !ofMoney && !IsCurrency(unit): // a unit may be a department
 			case first == "":

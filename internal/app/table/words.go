@@ -9,11 +9,11 @@ var (
 	measureWords = protocol.Words("minutes mins qty quantity pcs pieces items dozen dozens percent bags boxes crates sacks bales trays bottles jars cartons packs bunches bundles loaves metres gallons " +
 		"kg kilos grams lb lbs tonnes tons litres liters km acres hectares cantidad quantité menge anzahl")
 	// codeWords head a column that numbers or counts things.
-	codeWords = protocol.Words("no nr num number id code memberno plot ward dept age count shares número nº nummer")
+	codeWords = protocol.Words("no nr num number id code memberno plot invoice order factura rechnung facture age count shares número nº nummer")
 	// sumWords head a column of money.
-	sumWords = protocol.Words("amount limit balance rate price gross net tax vat deduction deductions bonus advance overtime fee fees dues total " +
+	sumWords = protocol.Words("amount limit balance rate price gross net tax vat deduction deductions bonus advance overtime fee fees dues total basic allowance pension ytd " +
 		"importe límite saldo tarifa precio bruto neto iva brut taux brutto netto steuer")
-	addressWords = protocol.Words("address street dirección domicilio adresse anschrift endereço indirizzo adres")
+	addressWords = protocol.Words("address address1 street dirección domicilio adresse anschrift endereço indirizzo adres")
 	// noteWords head a column that may hold anything, and that is often left off the end of a row.
 	noteWords = protocol.Words("ref reference note notes memo comment comments remark remarks description details referencia concepto nota notas")
 
@@ -25,12 +25,14 @@ var (
 	// shortScales do so only where a unit is expected, since they are also names, initials or plain words.
 	shortScales = protocol.Words("c ct cts ctvs p gbx zac gr k m mn mln mm mio bn mil mille miles mila ribu juta elfu tens minor smallest " +
 		"sen senti sente santim fen fils öre øre bani thebe tiyin fillér haléře")
-	// ownUnits are what cooperatives call their unit.
-	ownUnits = protocol.Words("tally tallies points puntos punkte lets taler")
+	// ownUnits are what cooperatives call their unit, and short forms that name a currency only where a unit is expected.
+	ownUnits = protocol.Words("tally tallies points puntos punkte lets taler tly kshs ushs tshs shs r n rm bs q fr ft tl")
+	// styleWords say how figures are printed.
+	styleWords = protocol.Words("brackets parentheses red bold italics")
 	// unitWords and remarkWords are all that a heading may say in brackets, besides a date and a unit. A remark might turn the sign of a balance.
 	unitWords   = protocol.Words("in en em unit units unidades unités closing us sterling whole credit credits créditos as at of on de current optional required rounded")
 	remarkWords = protocol.Words("net neto gross bruto new to be pay for total due paid payable wage wages salary max maximum before after incl including excl excluding tax vat " +
-		"deductions week weekly month monthly ending agreed see note do not edit")
+		"deductions week weekly month monthly ending agreed approved final actual fortnightly see note do not edit")
 	// leadWords come before a unit.
 	leadWords = protocol.Words("in en em w в are as of unit units currency amount amounts figures values sums limit limits balance balances wages pay payroll")
 	// labelWords come before a number in a title.
