@@ -19,9 +19,11 @@ Two finds were made twice, which leaves 26. New testers then tried the fixes, at
 | The ledger, losses and caps | 4; 4 | The fixes of 2626 and 2629 left a payee unpaid, and were undone. A false warning is mended. A cost of 2623 is part of 423. |
 | Bills and standing orders | 5; 3 | All are mended. The worst let two devices pay one request on a link of 160 ms. |
 | What a device stores | 4; 1 | Three are mended, and 2666 is open again. |
-| Files | 6; 3 | The pages of 2545 and 2543 have them. |
+| Files | 6; 3 | They are 2605 to 2610, and their scripts now pass. The worst paid 800.00 for 400.00. |
 
 No tester has tried those last mends. The fixes of 2004 and 2681 were only read, and that of 2680 was not tried.
+
+We had meant to give the reader of tables one simple rule, and it still goes by lists of words and by hints. Of 444 right files that were chosen to be hard, 2.0.0 refused none, b2efe785 118, and 241d8791 188. They were not run after the mends. Two older testers' scripts still fail, on totals and on right files that are refused.
 
 The fix of 2453 adds a placeholder that exists only for the released tills. We kept it because it stops a wrong answer, and not so that they run.
 A part of 419 is open by choice: closing it would confirm a sole device's payments before it syncs, which scripts for 2.0.0 do not expect.
@@ -54,5 +56,7 @@ A part of 419 is open by choice: closing it would confirm a sole device's paymen
 | `rebuilt.py`, seed 1, at b2efe785 | Its own rule took an empty backup for one with a gap. With that rule mended, the same record holds. |
 | The tests of `internal/node` but its floods, at b2efe785, again and again with the race detector, beside other work | 302 passed and none failed, until we stopped them. |
 | `.ci/run` at the first merge of the fixes | Two tests of imports failed, by 2603, which the new reader had brought. |
+| `.ci/run` at 2516ae68, beside the testers, with a load of about 100 | `TestLong_ATabThatIsClearedAwayLosesNeitherAReceiptNorASheet` failed: Chromium opened a tab with no signal, and did not use the service worker. **We have not found the cause.** It passed 30 of 30 as copies side by side, ten of them with the worker stopped first. A trial that stopped the worker during the opening ran out of time. |
+| The simulation at d42c84bd, which has the final ledger | 700 seeds from 8200000 up passed, and none failed, until we stopped it for CI. |
 | Browser tests on crowded cores | One failed by 2702. The new test of random damage hung once in WebKit, for a cause that is only guessed. It now kills the browser between pages, and 4 of 4 copies passed. |
 | Single tests during the work | A new constant was missing from the frozen list. A fix of 2665 failed its own test, and was taken out. |
