@@ -8,7 +8,7 @@ This page follows [the second one](mending-again.md). Each bug's page has its co
 
 | Part, at b2efe785 | Finds | What held | Not tried |
 |---|---|---|---|
-| The core, with a record | 10 | 26,169 commands under 115 faults, half of the runs with two liars; 72 disk faults; two full lobbies. Its checker covers 31 promises, some in part, and caught 6 of 6 doctorings. | The wallet, power cuts, accepted losses, snapshots |
+| The core, with a record | 10 | 26,169 commands under 115 faults, half of the runs with two liars; 72 disk faults; two full lobbies. Its checker covers 33 promises, some in part, and caught 6 of 6 doctorings. | The wallet, power cuts, accepted losses, snapshots |
 | Clients and connectors | 14 | 9,448 bills under 45 kills, 44 damages and 30 full disks; 464 faulted upgrades; 46 sales in two browsers under 29 kills | Liars, accepted losses, WebKit, cameras |
 | The operator's tools | 4 | 60,901 payments through 22 changes of committee, 42 recoveries and both upgrades; 143,868 payments with a liar, from 7 nodes to 10 and back | Prometheus, systemd, power cuts, two liars |
 
@@ -58,5 +58,7 @@ A part of 419 is open by choice: closing it would confirm a sole device's paymen
 | `.ci/run` at the first merge of the fixes | Two tests of imports failed, by 2603, which the new reader had brought. |
 | `.ci/run` at 2516ae68, beside the testers, with a load of about 100 | `TestLong_ATabThatIsClearedAwayLosesNeitherAReceiptNorASheet` failed: Chromium opened a tab with no signal, and did not use the service worker. **We have not found the cause.** It passed 30 of 30 as copies side by side, ten of them with the worker stopped first. A trial that stopped the worker during the opening ran out of time. |
 | The simulation at d42c84bd, which has the final ledger | 700 seeds from 8200000 up passed, and none failed, until we stopped it for CI. |
+| `.ci/run` at c82abb43 | It passed in 34 minutes, and again on a fresh machine. |
+| The seven outside checks of the command line, at c82abb43, seed 8672419 | All held, with both upgrades. |
 | Browser tests on crowded cores | One failed by 2702. The new test of random damage hung once in WebKit, for a cause that is only guessed. It now kills the browser between pages, and 4 of 4 copies passed. |
 | Single tests during the work | A new constant was missing from the frozen list. A fix of 2665 failed its own test, and was taken out. |
