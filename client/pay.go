@@ -115,7 +115,7 @@ func (c *Client) Confirm(ctx context.Context, d *device.Device, seq uint64, paus
 		return ctx.Err()
 	}
 	return c.IfSignal(ctx, func(ctx context.Context, own *Client) error {
-		_, _, err := own.exchange(ctx, d).handOver(d.Report)
+		err := own.exchange(ctx, d).report()
 		if err == nil {
 			c.fetching.progress()
 		}

@@ -182,6 +182,17 @@ func (c *Client) GiveBack(ctx context.Context, d *device.Device) (Synced, error)
 	return synced, err
 }
 
+// report hands over the log, and asks for no refill unless the answer shows that an accepted loss has taken the device's grant.
+func (x *exchange) report() error {
+	d := x.device
+	before, _ := d.Status()
+	_, _, err := x.handOver(d.Report)
+	if protocol.CodeOf(err) == protocol.Ahead && !before.Expires.IsZero() {
+		_, err = x.sync(0, nil)
+	}
+	return err
+}
+
 // handOver submits the device's offers, a segment at a time, to the end of its log.
 func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
 	for d := x.device; ; {

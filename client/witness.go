@@ -19,8 +19,8 @@ type witnessed struct {
 // restoreSafeguards ends an exchange by shutting out again whoever an accepted loss has let back into the account.
 // If it is cut off, the device keeps its witness, and the next exchange tries again.
 func (c *Client) restoreSafeguards(ctx context.Context, x *exchange, failure error) error {
-	stranded := protocol.CodeOf(failure) == device.Stranded // so it has not read what the ledger lacks
-	if x.Account == nil && !stranded || !c.Roster().LossAcceptedSince(0) {
+	unread := x.Account == nil && isAboutOwnLog(failure) // so only the ledger knows what it lacks
+	if x.Account == nil && !unread || !c.Roster().LossAcceptedSince(0) {
 		return nil
 	}
 	witness, err := x.device.LostWitness()
@@ -32,12 +32,12 @@ func (c *Client) restoreSafeguards(ctx context.Context, x *exchange, failure err
 	if err == nil && x.Account != nil {
 		undone = append(before.SafeguardsLacking(x.Account), x.wasUndone...)
 	}
-	if err != nil || len(undone) == 0 && !stranded || !counts(witness, c.Roster()) {
+	if err != nil || len(undone) == 0 && !unread || !counts(witness, c.Roster()) {
 		return x.device.DropWitness(nil)
 	}
 	if err := x.restore(witness); err != nil {
 		return err
-	} else if stranded {
+	} else if unread {
 		return x.device.DropWitness(nil)
 	} else if _, err := x.update(nil, nil, true); err != nil {
 		return err

@@ -47,7 +47,7 @@ var whyGivenBack = map[protocol.Code]string{
 var whatIsUndone = map[protocol.ActionKind]string{
 	protocol.ReportLost:      "a device that was retired or reported lost can read and pay again. Report it lost again",
 	protocol.ReplaceRecovery: "an earlier recovery key may work again. Unless you have replaced it since, do that again",
-	protocol.CapDevice:       "a device can pay more than its last cap. Cap it again",
+	protocol.CapDevice:       "a device can pay more than its earlier cap. Unless you have raised that since, cap it again",
 	protocol.Pause:           "the account is no longer paused. Pause it again if it should be",
 }
 
@@ -65,7 +65,7 @@ func (n notices) print(w io.Writer) {
 		case device.DeviceStopped:
 			fmt.Fprintf(w, "Stopped: %v.\n", device.Status{Stopped: n.Why, Dropped: dropped && n.Why == device.Stranded}.Stop())
 		case device.OrderUndone:
-			fmt.Fprintf(w, "Warning: the committee has lost records, so %s.\n", whatIsUndone[protocol.ActionKind(n.Why)])
+			fmt.Fprintf(w, "Warning: the committee has lost records, and %s.\n", whatIsUndone[protocol.ActionKind(n.Why)])
 		case device.ListUnreadable:
 			fmt.Fprintln(w, "Warning: this device's files `sales.db` and `sales.twin` were both missing, out of date or damaged. It may have lost receipts that had not settled, bills, their notes, "+
 				"events and webhooks that were not delivered. Its balance, its own payments and its standing orders are not affected. Check the disk. A sync fetches the statement again.")

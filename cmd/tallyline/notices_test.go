@@ -19,6 +19,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // tillWithATable makes a folder whose table has an old part of a bill, and returns a receipt for part of a new one.
@@ -103,4 +104,10 @@ func TestNoticesPrintsOneObjectThoughItCannotForgetThem(t *testing.T) {
 	out := &breakingOutput{log: filepath.Join(dir, "log")}
 	require.Equal(t, cli.ExitFailed, cli.Execute(t.Context(), noticesCommand(), []string{"--device", dir, "--json"}, out, new(bytes.Buffer)))
 	require.True(t, json.Valid(out.printed.Bytes()), out.printed.String())
+}
+
+func TestTheNoticeOfAnUndoneCapAllowsThatTheMemberRaisedIt(t *testing.T) {
+	var said strings.Builder
+	notices{Notices: []device.Notice{{Kind: device.OrderUndone, Why: protocol.Code(protocol.CapDevice)}}}.print(&said)
+	require.Contains(t, said.String(), "has lost records, and a device can pay more than its earlier cap. Unless you have raised that since, cap it again.")
 }

@@ -1,0 +1,75 @@
+package member_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestAWitnessWhoseOwnPaymentsWaitStillShutsTheThiefOut(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open shop 0.00", "open ana 100.00 stolen phone", "backup")
+	phone, ana, sheet := w.phones["phone"], w.accounts["ana"], fixture.Public("new sheet")
+	w.order(protocol.Action{Kind: protocol.SetLimit, Account: ana, Amount: 500_00})
+	w.order(protocol.Action{Kind: protocol.ReportLost, Account: ana, Device: w.phones["stolen"].Device.Identity().Device})
+	w.order(protocol.Action{Kind: protocol.ReplaceRecovery, Account: ana, Key: sheet})
+	require.NoError(t, phone.Device.SetWant(200_00))
+	w.plays("phone syncs", "phone pays shop 150.00")
+	w.goOnFromBackup()
+
+	_, err := w.client().Exchange(t.Context(), phone.Device, client.PlanSync(phone.Device, client.Routine))
+	require.Equal(t, protocol.Ahead, protocol.CodeOf(err))
+	now := w.live.Account(ana)
+	require.Equal(t, []any{true, sheet}, []any{now.Devices[0].Lost, now.Recovery})
+
+	w.order(protocol.Action{Kind: protocol.SetLimit, Account: ana, Amount: 500_00})
+	require.Empty(t, w.plays("phone syncs", "phone warns"))
+	require.Equal(t, []string{"150.00"}, w.balances("shop"))
+}
+
+func TestADeviceThatLearnsOfALossWithoutAskingForCreditWinsItsGrantAgain(t *testing.T) {
+	for name, learn := range map[string]func(*client.Client, *device.Device) error{
+		"confirming a payment": func(c *client.Client, d *device.Device) error { return c.Confirm(t.Context(), d, 1, 0) },
+		"only reading": func(c *client.Client, d *device.Device) error {
+			fixture.Must(c.Recent(t.Context()))
+			_, err := c.Exchange(t.Context(), d, client.Plan{ReceiptsOnly: true, Lines: 1})
+			return err
+		},
+	} {
+		w := newWorld(t)
+		w.plays("open shop 0.00", "open ana 100.00", "add phone to ana")
+		phone := w.phones["phone"]
+		require.NoError(t, phone.Device.SetWant(50_00))
+		w.plays("phone syncs", "backup", "phone syncs")
+		w.goOnFromBackup()
+		w.plays("phone pays shop 5.00")
+		err := learn(w.client(), phone.Device)
+		require.Equal(t, protocol.Amount(50_00), fixture.Must(phone.Device.Status()).Remaining, name)
+		require.NoError(t, err, name)
+		require.Equal(t, []string{"5.00"}, w.balances("shop"), name)
+	}
+}
+
+func TestAPausedDeviceKeepsAGrantThatALossDidNotTake(t *testing.T) {
+	if knownbug.Shown(t, 2902, "the device can pay 0.00") {
+		return
+	}
+	w := newWorld(t)
+	w.plays("open ana 100.00", "add phone to ana")
+	phone := w.phones["phone"]
+	require.NoError(t, phone.Device.SetWant(50_00))
+	w.plays("phone syncs")
+	w.order(protocol.Action{Kind: protocol.Pause, Account: w.accounts["ana"]})
+	w.plays("backup", "phone syncs")
+	w.goOnFromBackup()
+	w.plays("phone syncs")
+	if left := fixture.Must(phone.Device.Status()).Remaining; left != 50_00 {
+		t.Errorf("the device can pay %s", left)
+	}
+}
