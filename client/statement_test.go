@@ -133,3 +133,23 @@ func TestAStaffTillsBookmarkFromVersion2SkipsNoSaleUnderVersion3(t *testing.T) {
 	require.NoError(t, read(owner))
 	fixture.WantCode(t, read(till), BadCursor)
 }
+
+func TestAnExtractWaitsForTheCloseThoughTheReadersClockIsSlow(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		account, _ := n.Open(100)
+		time.Sleep(time.Until(n.Now()))
+		end := n.Now().Add(25 * time.Second) // It has passed, though neither the newest block nor the reader's clock says so.
+		time.AfterFunc(2*time.Second, func() { n.Order(protocol.Action{Kind: protocol.ChargeDues, Amount: 1}) })
+		time.AfterFunc(10*time.Second, func() { n.Pass(30 * time.Second) })
+		lines := 0
+		for _, err := range n.client().Reader(n.Stewards[0]).Extract(t.Context(), &Extract{Account: account, Until: protocol.TimeOf(end)}) {
+			require.NoError(t, err)
+			lines++
+		}
+		require.Equal(t, 1, lines, "the line that was dated back")
+
+		began := time.Now()
+		require.NoError(t, n.client().AwaitClose(t.Context(), protocol.TimeOf(n.Now().Add(2*time.Minute))))
+		require.Less(t, time.Since(began), time.Second, "a period that cannot have ended is not waited for")
+	})
+}

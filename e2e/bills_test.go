@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -125,4 +126,14 @@ func TestALostDeviceMakesNoLinkOrPicture(t *testing.T) {
 	w.do("sync --device till")
 	w.refused("lost", "request --device till 24 --link")
 	w.refused("lost", "request --device till 24 --picture hay.png")
+}
+
+func TestAReceiptIsHeldAgainstABillsLinkOrItsPicture(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "0", "till")
+	w.member("ana", "100", "phone")
+	w.do("sync --device phone --want 50")
+	link := regexp.MustCompile(`https://\S+`).FindString(w.text("request --device till 9 --link --picture bill.png --wallet https://wallet.example/"))
+	w.says(w.text("receive --device till --request %s %s", link, w.do("pay --device phone %s 4 --part", link).Receipt), "Paid so far: 4.00 of 9.00")
+	w.says(w.text("receive --device till --request bill.png %s", w.do("pay --device phone %s 5 --part", link).Receipt), "Paid so far: 9.00 of 9.00")
 }

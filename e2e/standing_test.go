@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"encoding/json"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -62,4 +65,26 @@ func TestAStandingOrdersPaymentIsListedByTheFirstSyncThatSucceeds(t *testing.T) 
 	})
 	w.says(w.text("sync --device till"), `for the standing order "barn"`)
 	require.NotContains(t, w.text("sync --device till"), "barn")
+}
+
+func TestEveryCommandsJSONTellsOfAnUnpaidStandingOrder(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "100", "till")
+	mill := w.member("mill", "0")
+	w.do("standing add --device till --every month --id barn %s 900", mill)
+	w.eventually("the committee's day to have begun", func() bool { return strings.Contains(w.text("sync --device till --json"), "over_grant") })
+	for _, command := range []string{
+		"pay " + mill + " 1", "receipt 1", "request 5", "bills", "terms", "standing list", "status", "payments", "notices", "balance", "statement", "surrender", "account pause",
+	} {
+		said := w.text("%s --device till --json", command)
+		var answer struct {
+			Unpaid []struct{ ID string } `json:"standing_unpaid"`
+		}
+		require.NoError(t, json.NewDecoder(strings.NewReader(said)).Decode(&answer), said)
+		assert.Len(t, answer.Unpaid, 1, command)
+		assert.Equal(t, 1, strings.Count(said, "standing_unpaid"), command)
+	}
+	said, err := w.command("bills --device till none --json").Output()
+	require.Error(t, err)
+	w.says(string(said), "unknown_bill", "standing_unpaid")
 }

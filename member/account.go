@@ -56,7 +56,7 @@ const oldPages = 5
 
 // Sync is all that needs signal: it carries out a plan, such as client.PlanSync makes, and then fetches lines until the device has all that has happened since its last sync.
 func (a Account) Sync(ctx context.Context, c *client.Client, plan client.Plan) (client.Exchanged, error) {
-	r, err := c.Exchange(ctx, a.Device, plan)
+	r, err := a.Exchange(ctx, c, plan)
 	for old := 0; err == nil && old < oldPages && r.Lines > 0 && r.Account != nil && r.Quiet; {
 		var lacks, news bool
 		unread := a.Device.Table(func(t *sales.Table) error {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"encoding/base64"
 
 	"ferrowmere.coop/tallyline/device"
@@ -115,7 +116,7 @@ func (a Account) oneBill(id string, find func(*sales.Table) *sales.Issued) (b Is
 	var rest sales.Collected
 	var wallet string
 	err = a.edit(func(t *sales.Table) {
-		if b.Issued, wallet = find(t), walletIn(t); b.Issued != nil && b.Due > 0 && len(b.Payments) > 0 {
+		if b.Issued, wallet = find(t), walletIn(t); b.Issued != nil && (b.Due > 0 || b.State == sales.IsCancelled) && len(b.Payments) > 0 {
 			rest = t.Collect(b.Ref, b.Asked)
 		}
 	})
@@ -127,10 +128,7 @@ func (a Account) oneBill(id string, find func(*sales.Table) *sales.Issued) (b Is
 	if b.Stopped = protocol.CodeOf(a.mayFollow()); b.Stopped != protocol.OK {
 		return b, nil
 	}
-	amount := b.Asked
-	if b.Due > 0 {
-		amount = b.Due
-	}
+	amount := cmp.Or(b.Due, rest.Due, b.Asked)                                                // nothing is Due on a cancelled bill, but the rest can still be paid
 	if request, err := a.Device.InvoiceAgain(b.Ref, amount, rest.Round, b.Made); err == nil { // a device that has stopped still shows its bills
 		b.Request = withNote(request, b.Note)
 		b.Link = Link(wallet, b.Request)

@@ -23,7 +23,7 @@ func (a Account) OrderRepeats(s sales.Schedule, zone *time.Location) *sales.Paym
 	found, _ := device.FromTable(a.Device, func(t *sales.Table) *sales.Payment {
 		first, err := time.ParseInLocation(time.DateOnly, s.First, zone)
 		if err != nil { // it starts today
-			first = t.Now.Std().In(zone)
+			first = present(t).Std().In(zone)
 		}
 		since := protocol.TimeOf(s.PeriodBefore(first))
 		if stops := paidLike(t, &sales.Standing{Schedule: s}, since, 0); stops != nil {

@@ -51,7 +51,7 @@ func (a Account) order(s sales.Schedule, zone *time.Location, careful bool) (ord
 			if t.Vouch(order); err != nil {
 				return err
 			} else if !skipsFirst {
-				order.Wary = periodCovered(order, t.Now)
+				order.Wary = periodCovered(order, present(t))
 			}
 			if careful {
 				err = checkNotTwice(t, order, others)
@@ -68,7 +68,7 @@ func (a Account) order(s sales.Schedule, zone *time.Location, careful bool) (ord
 
 // hasPaidFirstDay reports whether an earlier order of the same name has, so that a new one will not.
 func (a Account) hasPaidFirstDay(s sales.Schedule, zone *time.Location) bool {
-	today, err := device.FromTable(a.Device, func(t *sales.Table) string { return t.Now.Std().In(zone).Format(time.DateOnly) })
+	today, err := a.Today(zone)
 	first := Instalment{ID: s.ID, To: s.To, Day: cmp.Or(s.First, today)}
 	_, found, refusal := a.Device.PaidAs(first.name())
 	return found && cmp.Or(err, refusal) == nil
@@ -87,21 +87,44 @@ func (a Account) checkPayable(s sales.Schedule) error {
 	return cmp.Or(CheckID(s.ID), a.Device.Check(device.Bill{To: s.To, Amount: s.Amount, Ref: s.Ref}), a.MayPay())
 }
 
+// present is the time that gives today's date. The table's estimate starts from a block's time, which is a little old, so a clock that is no further ahead is right.
+func present(t *sales.Table) protocol.Time {
+	if t.Wall <= t.Now.Add(client.TimeLag) {
+		return max(t.Now, t.Wall)
+	}
+	return t.Now
+}
+
+// knowsDate is false if the device has long had no sync, since a clock that has jumped ahead looks the same.
+func knowsDate(t *sales.Table) bool {
+	return t.Heard == 0 || t.Now <= t.Heard.Add(max(t.Roster.Committee().GrantLifetime, protocol.PeriodOf(24*time.Hour)))
+}
+
+// Today returns the day on which an order with no first day would start, or "" if the device cannot be sure of the date.
+func (a Account) Today(zone *time.Location) (string, error) {
+	return device.FromTable(a.Device, func(t *sales.Table) string {
+		if !knowsDate(t) {
+			return ""
+		}
+		return present(t).Std().In(zone).Format(time.DateOnly)
+	})
+}
+
 func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others int) (sales.Standing, error) {
 	order := sales.Standing{Schedule: s}
-	_, order.Zone = t.Now.Std().In(zone).Zone()
-	today := order.DateAt(t.Now)
+	_, order.Zone = present(t).Std().In(zone).Zone()
+	today := order.DateAt(present(t))
 	order.First = cmp.Or(s.First, today)
 	_, badFirst := time.Parse(time.DateOnly, order.First)
 	_, badLast := time.Parse(time.DateOnly, cmp.Or(s.Last, today))
 	switch _, known := sales.Intervals[s.Every]; {
 	case !known:
 		return order, protocol.Errorf(BadSchedule, "a standing order is paid every day, week, fortnight, month, quarter or year")
-	case s.First == "" && t.Heard != 0 && t.Now > t.Heard.Add(max(t.Roster.Committee().GrantLifetime, protocol.PeriodOf(24*time.Hour))):
+	case s.First == "" && !knowsDate(t):
 		return order, protocol.Errorf(BadSchedule, "by its clock it is %s, and this device has long had no sync to confirm that; sync first, or give the order's first day", today)
 	case badFirst != nil || badLast != nil:
 		return order, protocol.Errorf(BadSchedule, "a date must be a real one, written like %s", today)
-	case order.First < today: // a mistyped year would be paid all at once
+	case order.First < order.DateAt(t.Now): // a mistyped year would be paid all at once
 		return order, protocol.Errorf(BadSchedule, "the first day must not be before today, %s; pay what is owed already as a plain payment", today)
 	case order.Day(0) == "":
 		return order, protocol.Errorf(BadSchedule, "the last day must not be before the first")
@@ -156,6 +179,13 @@ func (a Account) AfterSync(ctx context.Context, c *client.Client, r *client.Exch
 	if len(paid) == 0 {
 		return nil
 	}
+	a.syncAgain(ctx, c, r)
+	a.tellUnpaid()
+	return slices.DeleteFunc(paid, func(one Instalment) bool { return a.Fates(device.Payment{Seq: one.Seq})[0].Problem() != nil })
+}
+
+// syncAgain adds a second sync to the result of one. If it fails, the first stands.
+func (a Account) syncAgain(ctx context.Context, c *client.Client, r *client.Exchanged) {
 	if then, _ := c.Exchange(ctx, a.Device, client.PlanSync(a.Device, client.Routine)); then.Refilled {
 		then.Paid, then.Refused = append(r.Paid, then.Paid...), append(r.Refused, then.Refused...)
 		then.Bills, then.HandedIn = append(r.Bills, then.Bills...), r.HandedIn+then.HandedIn
@@ -163,8 +193,26 @@ func (a Account) AfterSync(ctx context.Context, c *client.Client, r *client.Exch
 	} else if status, err := a.Device.Status(); err == nil {
 		r.Synced.Status = status
 	}
-	a.tellUnpaid()
-	return slices.DeleteFunc(paid, func(one Instalment) bool { return a.Fates(device.Payment{Seq: one.Seq})[0].Problem() != nil })
+}
+
+// Exchange is client.Client.Exchange, and also learns whether a standing order's day had come. The block of a sync
+// just after midnight may be dated the day before, but any later block is dated after that sync.
+func (a Account) Exchange(ctx context.Context, c *client.Client, plan client.Plan) (client.Exchanged, error) {
+	r, err := c.Exchange(ctx, a.Device, plan)
+	if r.Refilled && a.dayMayHaveCome() {
+		a.syncAgain(ctx, c, &r)
+	}
+	return r, err
+}
+
+// dayMayHaveCome has no error, since an order that cannot be read cannot be paid either.
+func (a Account) dayMayHaveCome() bool {
+	orders, _ := a.Standing()
+	if len(orders) == 0 {
+		return false
+	}
+	heard, _ := device.Peek(a.Device, func(t *sales.Table) protocol.Time { return t.Heard })
+	return slices.ContainsFunc(orders, func(s sales.Standing) bool { return len(s.DueBy(heard.Add(client.TimeLag))) > len(s.DueBy(heard)) })
 }
 
 // tellUnpaid makes the events of the orders that could not be paid. If it fails, the next sync tries again.

@@ -216,3 +216,45 @@ func TestThePaymentThatWouldStopAnOrderIsTheOneThatItsMemberIsShown(t *testing.T
 		w.plays("wait 1m", "tablet orders ben 5.00 every month named c for parking", "tablet honours")
 	}
 }
+
+// lateAtNight moves the ledger's time to ten seconds before a midnight.
+func (w *world) lateAtNight() {
+	now := w.live.Now()
+	w.live.Pass(now.Truncate(24 * time.Hour).Add(48*time.Hour - 10*time.Second).Sub(now))
+}
+
+func TestASyncJustAfterMidnightPaysThatDaysOrder(t *testing.T) {
+	w := newWorld(t)
+	office, _ := w.payroll()
+	w.lateAtNight()
+	w.plays("office syncs", "office orders ben 10.00 every month named rent after 1h")
+	plan := client.PlanSync(office.Device, client.Routine)
+	plan.Refilled = func(client.Synced) { w.live.Pass(15 * time.Second) } // the sync's own block was dated so long ago
+	r := fixture.Must(office.Sync(t.Context(), w.client(), plan))
+	require.Len(t, office.AfterSync(t.Context(), w.client(), &r), 1)
+}
+
+func TestASyncJustBeforeMidnightDoesNotPayTheNextDaysOrder(t *testing.T) {
+	w := newWorld(t)
+	w.payroll()
+	w.lateAtNight()
+	require.Empty(t, w.plays("office syncs", "office orders ben 10.00 every month named rent after 1h", "office clock 30s", "office syncs", "office honours"))
+}
+
+func TestAnOrderThatIsAddedJustAfterMidnightDoesNotStartTheDayBefore(t *testing.T) {
+	w := newWorld(t)
+	w.payroll()
+	w.lateAtNight()
+	w.plays("office clock 15s", "office syncs", "office orders ben 10.00 every day named milk") // its clock is right, and the block's time is old
+	require.Equal(t, "milk", w.plays("wait 1h", "office syncs", "office honours"))
+}
+
+func TestADeviceWhoseClockIsFarAheadGivesTheTrueDateOrNone(t *testing.T) {
+	w := newWorld(t)
+	office, _ := w.payroll()
+	w.lateAtNight()
+	w.plays("wait 12h", "office clock 9600h")
+	require.Empty(t, fixture.Must(office.Today(time.UTC)))
+	w.plays("office syncs")
+	require.Equal(t, w.live.Now().UTC().Format(time.DateOnly), fixture.Must(office.Today(time.UTC)))
+}

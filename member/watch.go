@@ -38,7 +38,7 @@ func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struc
 		plan.Till, plan.ReceiptsOnly = true, time.Now().Before(refillDue())
 		next := time.Now().Add(readGap)
 		step, cancel := client.Patiently(ctx, stepPatience)
-		r, err := c.Exchange(step, a.Device, plan)
+		r, err := a.Exchange(step, c, plan)
 		a.AfterSync(step, c, &r)
 		if cancel(); ctx.Err() != nil {
 			return

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -205,4 +206,15 @@ func TestLong_ABillsScreenSaysThatItMayBePaidUntilItHasAllTheNews(t *testing.T) 
 	ada.phone.SetOnline(true)
 	ada.See("Paid")
 	require.NotContains(t, ada.Text(), "may have been paid")
+}
+
+func TestLong_AWalletWhoseClockIsFarAheadDoesNotOfferToStartAnOrderThen(t *testing.T) {
+	ada := readyMember(t, up(t), "Ada", 100_00)
+	ada.Press("Pay", "Standing orders")
+	ada.Eval(`() => { const now = Date.now; Date.now = () => now() + 400 * 86_400_000; }`)
+	ada.Press("New standing order")
+	ada.Type("Amount", "60")
+	offered, err := time.Parse(time.DateOnly, ada.Eval(`() => document.querySelector("[name=first]").value`))
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now(), offered, 72*time.Hour)
 }

@@ -36,6 +36,7 @@ func offline(cmd *cobra.Command, run func(d *device.Device, args []string) (cli.
 	cli.Require(cmd, "device")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		d, err := openDevice(folderOf(cmd))
+		tellInJSON(cmd, d)
 		defer tell(cmd, d)
 		return runE(func(*cobra.Command, []string) (cli.Result, error) {
 			if err != nil {

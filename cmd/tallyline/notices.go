@@ -18,9 +18,8 @@ import (
 
 // notices is a device's bad news that nobody has seen yet.
 type notices struct {
-	Notices []device.Notice `json:"notices,omitempty"`
-	// Overdue standing orders are told of until they are paid or cancelled.
-	Overdue []sales.Standing `json:"standing_unpaid,omitempty"`
+	Notices []device.Notice  `json:"notices,omitempty"`
+	Overdue []sales.Standing `json:"-"` // tellInJSON adds them to every answer
 
 	isDropped bool // which DeviceStopped does not say
 }
@@ -28,9 +27,24 @@ type notices struct {
 // noticesOf has no error, for the command has done its work by now, and the device keeps what is not shown.
 func noticesOf(d *device.Device) notices {
 	list, _ := d.Notices()
-	orders, _ := member.Account{Device: d}.Standing()
 	status, _ := d.Status()
-	return notices{list, slices.DeleteFunc(orders, func(s sales.Standing) bool { return s.Due == 0 }), status.Dropped}
+	return notices{list, overdueOn(d), status.Dropped}
+}
+
+// overdueOn lists the standing orders that are told of until they are paid or cancelled.
+func overdueOn(d *device.Device) []sales.Standing {
+	orders, _ := member.Account{Device: d}.Standing()
+	return slices.DeleteFunc(orders, func(s sales.Standing) bool { return s.Due == 0 })
+}
+
+// tellInJSON adds those to whatever object a command prints.
+func tellInJSON(cmd *cobra.Command, d *device.Device) {
+	type addition struct {
+		Overdue []sales.Standing `json:"standing_unpaid,omitempty"`
+	}
+	if d != nil {
+		cli.AddToJSON(cmd, func() any { return addition{overdueOn(d)} })
+	}
 }
 
 var whyGivenBack = map[protocol.Code]string{

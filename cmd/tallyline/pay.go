@@ -61,7 +61,7 @@ ref. It pays them all or none, and only once under its --id.`,
 		if len(args) == 0 {
 			return payer.payBatch(d, *file, *preview)
 		}
-		request, err := readRequest(d, args[0])
+		request, err := readPayee(d, args[0])
 		if err != nil {
 			return nil, err
 		}
@@ -113,18 +113,31 @@ func payArguments(cmd *cobra.Command, args []string) error {
 	return nil
 }
 
-// readRequest reads whom to pay: a request, an image of one, or an account's number.
-func readRequest(d *device.Device, payee string) (r member.Draft, err error) {
-	if isImageName(payee) && !strings.Contains(payee, "://") { // a request's note may end like a file's name
-		if payee, err = scan(payee); err != nil {
-			return r, err
-		}
-	}
-	if strings.Contains(payee, ":") {
+// readPayee reads whom to pay: a request, an account's number, or an image of either.
+func readPayee(d *device.Device, payee string) (r member.Draft, err error) {
+	if payee, err = textOrImage(payee); err != nil {
+		return r, err
+	} else if strings.Contains(payee, ":") {
 		return member.Account{Device: d}.Read(payee)
 	}
 	r.To, err = protocol.ParseAccount(payee)
 	return r, err
+}
+
+// readRequest reads a request, its link, or an image of either.
+func readRequest(d *device.Device, request string) (member.Draft, error) {
+	text, err := textOrImage(request)
+	if err != nil {
+		return member.Draft{}, err
+	}
+	return member.Account{Device: d}.Read(text)
+}
+
+func textOrImage(arg string) (string, error) {
+	if isImageName(arg) && !strings.Contains(arg, "://") { // a request's note may end like a file's name
+		return scan(arg)
+	}
+	return arg, nil
 }
 
 // amountToPay offers the amount that was typed after the request, if any, and words a refusal for the command line.

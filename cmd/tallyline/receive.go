@@ -34,9 +34,9 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 	request := cmd.Flags().String("request", "", "the single `REQUEST` that it should answer, whose parts are then added up")
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
 		receipt, err := readReceipt(d, args)
-		var asked device.Bill
+		var asked member.Draft
 		if err == nil && *request != "" {
-			if asked, err = device.ParseInvoice(d.Roster().Ledger, *request); err == nil && !asked.Single {
+			if asked, err = readRequest(d, *request); err == nil && !asked.Single {
 				err = cli.Usagef("a standing request has no parts to add up; leave out --request")
 			}
 		}

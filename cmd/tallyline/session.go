@@ -84,6 +84,7 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
+		tellInJSON(cmd, s.device)
 		return s.talk(cmd.Context(), roster, func() (cli.Result, error) {
 			if err := s.checkStewards(); err != nil {
 				return nil, err

@@ -60,7 +60,7 @@ Give that as --after next time, and you get each line exactly once.`,
 		history := s.patiently(reader.Extract(s.ctx, &part))
 		switch {
 		case cli.JSON(cmd):
-			return nil, printStatementJSON(cmd.OutOrStdout(), &part, history)
+			return nil, printStatementJSON(cmd, &part, history)
 		case *asCSV:
 			err = export.WriteCSV(cmd.OutOrStdout(), s.account, history)
 		default:
@@ -98,7 +98,7 @@ func (s *session) patiently(history lines) lines {
 }
 
 // printStatementJSON prints nothing until it has it all: a failure is one object too.
-func printStatementJSON(w io.Writer, part *client.Extract, history lines) error {
+func printStatementJSON(cmd *cobra.Command, part *client.Extract, history lines) error {
 	entries := []protocol.Line{}
 	for line, err := range history {
 		if err != nil {
@@ -110,7 +110,7 @@ func printStatementJSON(w io.Writer, part *client.Extract, history lines) error 
 	if !part.Newest {
 		statement["cursor"] = part.After.String()
 	}
-	return cli.WriteJSON(w, statement)
+	return cli.PrintJSON(cmd, statement)
 }
 
 func printStatement(w io.Writer, account protocol.AccountID, history lines, partial bool) error {

@@ -92,7 +92,7 @@ func (t *Table) Take(c Checked, at *Counter) (Taken, error) {
 	}
 	needsPayer := s.Receipt.Found&Short != 0 && (seen == nil || seen.Receipt.Stretched == 0)
 	untold := at != nil && at.Untold
-	again := untold && seen != nil && seen.Has(Untold) && seen.Entry == s.Entry && t.judge(seen).Receipt.Progress != Refused
+	again := untold && seen != nil && seen.Has(Untold) && seen.Entry == s.Entry && t.judge(seen).Receipt.Progress != Refused && !t.refunded(s)
 	if err := t.refusal(s, seen, others, needsPayer); err != nil && !again {
 		if protocol.CodeOf(err) == protocol.Forked || err == errOldNumber {
 			t.keepRival(s, h)
@@ -124,11 +124,11 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 	s = &Sale{Kind: protocol.MovedBySpend, SpendID: c.Payment.ID(), From: grant.Account, Entry: c.Payment.Entry, Marks: Shown}
 	s.Receipt = Receipt{Signer: signerOf(&c.Payment), Found: c.Found, Tip: grant.Tip, Allowance: grant.Allowance}
 	find := s.Receipt.Found.Add
-	old = t.countedOfOld(s) || len(t.refundsOf(s.SpendID, func(r *Sale) bool { return r.To == s.From })) > 0
+	old = t.countedOfOld(s) || t.refunded(s)
 	for _, o := range others {
 		if o.Entry == s.Entry {
 			age := protocol.Period(t.Now) - protocol.Period(s.Time*1000)
-			if t.justAsked(s.Ref) { // which shows its age better than its payer's clock does
+			if t.justAsked(s.Ref) || t.justGranted(s, c.Grant.Outcome.Time) { // either shows its age better than its payer's clock does
 				age = 0
 			}
 			find(OldPayment, t.judge(o).Listed && max(age, -age, protocol.Period(t.Now-o.Line.At)) > ShowWithin)
@@ -157,6 +157,15 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 		h.unchecked = short.Encode()
 	}
 	return s, h, old
+}
+
+func (t *Table) refunded(s *Sale) bool {
+	return len(t.refundsOf(s.SpendID, func(r *Sale) bool { return r.To == s.From })) > 0
+}
+
+// justGranted reports whether a payment was made under a grant from within ShowWithin. Its receipt may have a later grant, but no earlier one.
+func (t *Table) justGranted(s *Sale, shown protocol.Time) bool {
+	return s.GrantedAt <= shown && t.Now <= s.GrantedAt.Add(ShowWithin)
 }
 
 // justAsked reports whether this device made a single request within ShowWithin. The reference's own date is rough, but the row of a forgotten request can be made again.

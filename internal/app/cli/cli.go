@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -77,7 +78,7 @@ func JSON(cmd *cobra.Command) bool {
 // Print writes a result now, for a command that goes on running afterwards.
 func Print(cmd *cobra.Command, result Result) error {
 	if JSON(cmd) {
-		return WriteJSON(cmd.OutOrStdout(), result)
+		return PrintJSON(cmd, result)
 	}
 	out := &checkedWriter{to: cmd.OutOrStdout()}
 	result.Text(out)
@@ -102,6 +103,34 @@ func WriteJSON(w io.Writer, v any) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(v)
+}
+
+type additionKey struct{}
+
+// AddToJSON gives a command's object the keys of another too, even if it is a failure's. That one is made when the object is printed.
+func AddToJSON(cmd *cobra.Command, addition func() any) {
+	cmd.SetContext(context.WithValue(cmd.Context(), additionKey{}, addition))
+}
+
+// PrintJSON is WriteJSON, with what AddToJSON has given.
+func PrintJSON(cmd *cobra.Command, v any) error { return writeAnswer(cmd.OutOrStdout(), cmd, v) }
+
+func writeAnswer(w io.Writer, cmd *cobra.Command, v any) error {
+	addition, given := cmp.Or(cmd.Context(), context.Background()).Value(additionKey{}).(func() any)
+	if !given {
+		return WriteJSON(w, v)
+	}
+	var members []string
+	for _, object := range []any{v, addition()} {
+		var text strings.Builder
+		if err := WriteJSON(&text, object); err != nil {
+			return err
+		} else if inner := strings.TrimSuffix(strings.TrimPrefix(text.String(), "{"), "}\n"); inner != "" {
+			members = append(members, inner)
+		}
+	}
+	_, err := fmt.Fprintf(w, "{%s}\n", strings.Join(members, ","))
+	return err
 }
 
 // Group makes a command that only holds others.
@@ -171,7 +200,7 @@ func Execute(ctx context.Context, root *cobra.Command, args []string, stdout, st
 
 	// Parsing stops at a bad flag, which may come before --json.
 	asJSON := JSON(cmd) || slices.Contains(args, "--json")
-	if !asJSON || ran && failed.printed || WriteJSON(stdout, failure) != nil {
+	if !asJSON || ran && failed.printed || writeAnswer(stdout, cmd, failure) != nil {
 		fmt.Fprintf(stderr, "%s: %s [%s]\n", root.Name(), failure.Message, failure.Code)
 	}
 	return status

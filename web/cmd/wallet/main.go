@@ -59,6 +59,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"bill":              bridge.Func(w.Bill),
 		"cancelBill":        bridge.Func(w.CancelBill),
 		"unpaidBills":       bridge.Func(w.UnpaidBills),
+		"today":             bridge.Func(w.Today),
 		"checkStanding":     bridge.Func(w.CheckStanding),
 		"addStanding":       bridge.Func(w.AddStanding),
 		"cancelStanding":    bridge.Func(w.CancelStanding),

@@ -28,6 +28,9 @@ func (o Ordering) schedule() sales.Schedule {
 	return sales.Schedule{ID: o.Draft.Attempt, To: o.Draft.Account, Amount: o.Draft.Amount, Ref: o.Draft.Note, Every: o.Every, First: o.First, Last: o.Last}
 }
 
+// Today is the first day to offer for an order, or "" if the member must say. The page's own clock may be wrong.
+func (w *Wallet) Today(context.Context, None) (string, error) { return w.own.Today(time.Local) }
+
 // CheckStanding refuses what AddStanding would, so that the member confirms only what can be saved.
 func (w *Wallet) CheckStanding(_ context.Context, o Ordering) (Overlap, error) {
 	overlap, _, err := overlapOf(w.own, o.schedule())

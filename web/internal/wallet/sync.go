@@ -67,7 +67,7 @@ func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (
 	plan := client.PlanSync(w.device, wish.reason())
 	plan.Keeps = wish.keeps
 	strangers := w.strangers()
-	r, err := c.Exchange(ctx, w.device, plan)
+	r, err := w.own.Exchange(ctx, c, plan)
 	w.own.AfterSync(ctx, c, &r)
 	if r.Refilled && len(strangers) > 0 { // it has now heard of any loss
 		err = cmp.Or(err, w.notebook.Set(func(b *notebook) { b.Strangers = nil }))

@@ -19,7 +19,8 @@ import { payee } from "./pay.js";
 /** @param {string} date like 2027-01-31 */
 const dayOf = (date) => fullDate(new Date(`${date}T12:00`).getTime());
 
-const today = () => new Date(Date.now() - new Date().getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
+/** @type {() => Promise<string>} It is empty if the device cannot be sure of the date. */
+const today = () => call("today").catch(() => "");
 
 /**
  * An order that is due is no news while a sync may be about to pay it.
@@ -75,7 +76,14 @@ function details(order) {
   ];
 }
 
-export const newRegular = () => ask({ every: "month", first: today() });
+/**
+ * @param {string} _
+ * @param {AbortSignal} signal
+ */
+export function newRegular(_, signal) {
+  today().then((first) => signal.aborted || present(ask, { every: "month", first, earliest: first }));
+  return { title: t.regular.make, back: "regular", body: [] };
+}
 
 /** @param {Record<string, string>} entered */
 function ask(entered) {
@@ -83,7 +91,7 @@ function ask(entered) {
     const { account, amount, note, every, first, last } = typed;
     const attempt = `${Date.now()}-${crypto.randomUUID()}`; // orders are listed, and paid, in the order of these names
     const ordering = { draft: { ...(await call("draft", { account, amount, note })), attempt }, every, first, last };
-    await check({ ordering, typed });
+    await check({ ordering, typed: { ...typed, earliest: entered.earliest } });
   }
   const periods = ["week", "fortnight", "month", "quarter", "year"].map((value) => ({ name: "every", value, checked: value === entered.every, label: t.regular.every[value] }));
   const fields = [
@@ -92,19 +100,19 @@ function ask(entered) {
     amountField(t.amount, { required: true, value: entered.amount }),
     noteField({}, { value: entered.note }),
     choices(t.regular.howOften, "radio", periods),
-    field("first", t.regular.first, { type: "date", required: true, min: today(), value: entered.first }),
-    field("last", t.regular.last, { type: "date", min: today(), value: entered.last }),
+    field("first", t.regular.first, { type: "date", required: true, min: entered.earliest, value: entered.first }),
+    field("last", t.regular.last, { type: "date", min: entered.earliest, value: entered.last }),
   ];
   return { title: t.regular.make, back: "regular", body: form({ fields, label: t.next, submit }) };
 }
 
 /** @param {{ordering: any, typed: Record<string, string>}} drafted */
 async function check({ ordering, typed }) {
-  present(confirm, { ordering: { ...ordering, despite: await call("checkStanding", ordering) }, typed });
+  present(confirm, { ordering: { ...ordering, despite: await call("checkStanding", ordering) }, typed, startsToday: ordering.first === (await today()) });
 }
 
-/** @param {{ordering: any, typed: Record<string, string>}} checked */
-function confirm({ ordering, typed }) {
+/** @param {{ordering: any, typed: Record<string, string>, startsToday: boolean}} checked */
+function confirm({ ordering, typed, startsToday }) {
   const { draft, every, first, last, despite } = ordering;
   const { repeats, orders } = despite;
   const stepBack = () => present(ask, typed);
@@ -127,7 +135,7 @@ function confirm({ ordering, typed }) {
       notice("info", t.regular.onlyHere),
       repeats && h("div", { role: "alert" }, notice("warn", t.regular.paidAlready(money(repeats.amount), fullDate(repeats.time)))),
       repeats && h("button.button.primary", { onclick: stepBack }, t.regular.startLater),
-      form({ label: repeats ? t.regular.startAnyway : first === today() ? t.regular.startNow : t.regular.start, style: repeats ? "" : undefined, submit }),
+      form({ label: repeats ? t.regular.startAnyway : startsToday ? t.regular.startNow : t.regular.start, style: repeats ? "" : undefined, submit }),
     ],
   };
 }
