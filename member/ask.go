@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -44,9 +45,8 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 	}
 	heard, _ := a.Device.LastHeard()
 	account := heard.Account // which must do if there is no time to read it
-	d.answered = c.InTurn(ctx, 2*d.patience(), func(ctx context.Context, c *client.Client) error {
-		err := a.fetchParts(ctx, c, *d)
-		if err == nil {
+	d.answered = c.InTurn(ctx, 2*d.patience(), func(ctx context.Context, c *client.Client) (err error) {
+		if d.unsaved, err = a.fetchParts(ctx, c, *d); err == nil {
 			account = cmp.Or(a.accountNow(ctx, c, d.patience()), account)
 		}
 		return err
@@ -61,7 +61,7 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 // on a later day, and with signal, so its age casts no doubt on it once the committee has answered.
 func (a Account) weigh(d *Draft) error {
 	bill := d.Bill
-	if d.Afar && d.answered {
+	if bill.Unsaved = d.unsaved; d.Afar && d.answered {
 		bill.Made = 0
 	}
 	unpaid, err := a.Device.Unpaid(bill)
@@ -96,22 +96,25 @@ func (a Account) accountNow(ctx context.Context, c *client.Client, patience time
 	return view.Account
 }
 
-func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) error {
+func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) (unsaved *sales.Page, _ error) {
 	return a.fetchSpends(ctx, c, d.patience(), protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
 		return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
 	})
 }
 
 // fetchSpends reads what the table lacks of the statement since a time, and keeps the spends that are wanted.
-// It leaves the other lines to the next sync, which must report them.
-func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) error {
+// It leaves the other lines to the next sync, which must report them. It returns any spends that could not be saved, since a device with a full disk still pays.
+func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) (unsaved *sales.Page, _ error) {
 	first, cancel := context.WithTimeout(ctx, patience) // A liar can use all of this, so the read has time of its own.
 	defer cancel()
 	latest, err := c.Latest(first)
 	if err = cmp.Or(err, a.Device.Learn(c.Roster())); err != nil {
-		return err
+		return nil, err
 	}
-	known, err := a.Device.Statement()
+	known, unread := device.Peek(a.Device, func(t *sales.Table) sales.Statement { return t.Statement })
+	if unread != nil {
+		known = sales.Statement{Epoch: c.Roster().Epoch()}
+	}
 	span := sales.Gap{Top: latest.Height}
 	if made == 0 { // Another program made the reference. It has no date, and is not worth the whole history.
 		made = known.Floor.At + 1
@@ -121,17 +124,20 @@ func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience tim
 	}
 	ctx, cancel = client.Patiently(ctx, patience)
 	defer cancel()
-	for more := true; err == nil && more; {
+	for more := true; more; {
 		var page sales.Page
 		if page, span.Cursor, err = c.Lines(ctx, a.Device, span); err != nil {
-			return err
+			return unsaved, err
 		} else if c.Roster().LossAcceptedSince(known.Epoch) {
-			return protocol.RolledBack.Err()
+			return unsaved, protocol.RolledBack.Err()
 		}
 		more = len(span.Cursor) > 0 && !slices.ContainsFunc(page.Lines, func(l protocol.Line) bool { return l.Confirmed < made })
-		err = a.edit(func(t *sales.Table) { t.KeepSpends(page, wanted) })
+		if page = page.Spends(wanted); len(page.Lines) > 0 && a.edit(func(t *sales.Table) { t.KeepSpends(&page) }) != nil {
+			unsaved = cmp.Or(unsaved, &sales.Page{Stamp: page.Stamp})
+			unsaved.Lines = append(unsaved.Lines, page.Lines...)
+		}
 	}
-	return err
+	return unsaved, nil
 }
 
 // Tell has the payment of a single request confirmed, if Ask found that another device could pay that too. It fails as HandOver does.

@@ -171,3 +171,31 @@ func TestAPaymentThatIsShownAgainIsConfirmedWithNoQuestion(t *testing.T) {
 		require.Zero(t, nodes.reads.Load())
 	})
 }
+
+func TestADeviceWithNoRoomForTheCommitteesAnswerStillHeedsIt(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open shop 100.00 till", "open ana 400.00 phone tablet", "till requests 9.00 as whole", "till requests 9.00 as part", "till requests 9.00 as new",
+		"tablet pays whole online", "tablet pays part 4.00 online")
+	phone := w.phones["phone"]
+	phone.memory.Rows = full{phone.memory.Rows}
+	pay := func(request string, amount protocol.Amount) error {
+		draft := fixture.Must(phone.Read(w.requests[request].Text))
+		draft.Amount, draft.Patience = amount, time.Hour
+		_, err := phone.Pay(t.Context(), w.client(), device.Name{Text: request}, draft)
+		return err
+	}
+	fixture.WantCode(t, pay("whole", 9_00), device.AlreadyPaid)
+	fixture.WantCode(t, pay("part", 9_00), device.AlreadyPaid)
+	require.NoError(t, pay("part", 5_00))
+	require.NoError(t, pay("new", 9_00))
+	require.Equal(t, "already_paid", w.plays("tablet pays new online"))
+}
+
+func TestADeviceWithNoRoomForTheCommitteesAnswerStillJudgesAnOrdersFirstPayment(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open ben 0.00", "open ana 400.00 phone tablet", "phone orders ben 9.00 every month named rent", "phone orders ben 2.00 every month named milk",
+		"tablet pays ben 9.00", "tablet syncs")
+	phone := w.phones["phone"]
+	phone.memory.Rows = full{phone.memory.Rows}
+	require.Equal(t, []string{"milk", "1 of rent seems_repeated"}, fixture.Must(w.stand(phone, step{"phone", "honours"})))
+}

@@ -31,6 +31,7 @@ type Draft struct {
 	tells, paced    bool          // by that word, the payment is to be confirmed before it is called paid, and only after heavyPause
 	unheard         bool          // see Unheard
 	waited          time.Duration // in Ask
+	unsaved         *sales.Page   // what Ask found for Bill.Unsaved, which must last even if a caller replaces the Bill
 }
 
 // Read drafts the payment that a payto URI or a Link asks for. That of a standing request has its note and till as the reference. It needs no network.
@@ -102,7 +103,7 @@ func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d 
 	if c != nil && !d.asked {
 		a.Ask(ctx, c, &d)
 	}
-	if c == nil {
+	if d.Unsaved = d.unsaved; c == nil {
 		paid.Paid, err = a.Device.Pay(d.Bill)
 	} else {
 		paid.Paid, paid.Fetched, err = c.Pay(ctx, a.Device, d.Bill)

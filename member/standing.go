@@ -167,6 +167,7 @@ type Instalment struct {
 	try         sales.Try
 	triedBefore bool
 	wary        protocol.Time // the order's, unless it has looked already
+	unsaved     *sales.Page   // what it then found, and had no room for
 }
 
 // AfterSync pays the standing orders that a sync has shown to be due, and has those payments confirmed. It adds what it learns to the
@@ -236,7 +237,7 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 		if stuck[one.ID] || ctx.Err() != nil {
 			continue
 		}
-		if one.wary != 0 && a.fetchSpends(ctx, c, stepPatience, one.wary, func(e protocol.Entry) bool { return e.To == one.To }) != nil {
+		if one.wary != 0 && a.fetchLike(ctx, c, &one) != nil {
 			stuck[one.ID] = true // It cannot tell yet whether another device has paid.
 			continue
 		}
@@ -253,6 +254,12 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 		}
 	}
 	return paid, err
+}
+
+// fetchLike reads the payments that an order's first may repeat.
+func (a Account) fetchLike(ctx context.Context, c *client.Client, one *Instalment) (err error) {
+	one.unsaved, err = a.fetchSpends(ctx, c, stepPatience, one.wary, func(e protocol.Entry) bool { return e.To == one.To })
+	return err
 }
 
 // dueOf lists the payments that some orders are to make, oldest first.
@@ -294,6 +301,7 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 		var bills []device.Bill
 		var waitsFor protocol.Code
 		refusal = ifNext(func(t *sales.Table, s *sales.Standing) {
+			t.KeepSpends(one.unsaved)
 			if bills = []device.Bill{{To: s.To, Amount: s.Amount, Ref: s.Ref}}; !t.Vouched(s) {
 				waitsFor = sales.NeedsReview
 			} else if s.Why == device.SeemsRepeated || paidLike(t, s, s.Wary, t.Device) != nil {

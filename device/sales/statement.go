@@ -216,15 +216,20 @@ func (t *Table) fill(g *Gap, p Page) []PaidBill {
 	return t.list(p, first)
 }
 
-// KeepSpends keeps only some of a page's spends. A spend can safely be listed again.
-func (t *Table) KeepSpends(p Page, wanted func(protocol.Entry) bool) {
+// Spends returns the page with only some of its spends.
+func (p Page) Spends(wanted func(protocol.Entry) bool) Page {
 	p.Lines = slices.DeleteFunc(slices.Clone(p.Lines), func(l protocol.Line) bool {
 		s := saleOf(&l, p.Stamp.Epoch)
 		return s.Kind != protocol.MovedBySpend || !wanted(s.Entry)
 	})
-	if len(p.Lines) > 0 && t.Roster.OnPath(p.Stamp) {
+	return p
+}
+
+// KeepSpends keeps such a page, unless it is nil. A spend can safely be listed again.
+func (t *Table) KeepSpends(p *Page) {
+	if p != nil && len(p.Lines) > 0 && t.Roster.OnPath(p.Stamp) {
 		t.last += uint64(len(p.Lines))
-		t.list(p, t.last)
+		t.list(*p, t.last)
 	}
 }
 
