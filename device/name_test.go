@@ -68,6 +68,17 @@ func TestAStandingOrdersNameThatVersionTwoStoredIsKnownInAnyCase(t *testing.T) {
 	require.True(t, found)
 }
 
+func TestANameThatVersionTwoStoredAsWordsRunTogetherPaysOnce(t *testing.T) {
+	_, payer, shop := newPair(t)
+	for _, name := range []string{"WagesOfThePickersInJanuary", "wagesOfThePickersInMarch2027", "QuarterlyMaintenanceNortheasternGreenhouses"} {
+		bill := Bill{To: shop.Account, Amount: 1, Name: Name{Text: name}}
+		payer.payAsVersion2(bill)
+		for _, bill.Name.Text = range []string{strings.ToLower(name), strings.ToUpper(name)} {
+			require.Equal(t, NameUsed, protocol.CodeOf(errOf(payer.Pay(bill))), bill.Name.Text)
+		}
+	}
+}
+
 func TestALongNameThatVersionTwoStoredInScatteredCapitalsPaysOnce(t *testing.T) {
 	if knownbug.Shown(t, 2422, "it paid again") {
 		return
