@@ -91,6 +91,7 @@ func (s *Service) receive(c *call) (any, error) {
 		s.turns.later(func(a member.Account) { _ = a.Told(v.Ticket) }, shown) // or else it gets its verdict again, marked as repeated
 	}
 	return inTurn(s.turns, func(a member.Account) (r received, err error) {
+		v = member.Verdict{} // A turn that fails runs this again, and the first run's verdict is never sent.
 		at := sales.Counter{AlwaysSum: true}
 		if in.Bill != "" {
 			bill, err := a.Issued(in.Bill)
