@@ -12,4 +12,7 @@ Found by: the model that fixed [2226](2226-an-old-name-in-other-capitals-pays-ag
 
 **Test.** `TestALongNameThatVersionTwoStoredInScatteredCapitalsPaysOnce`, which is expected to fail.
 
-**Second reader.** The argument holds for names of over 16 letters. It did not cover a standing order's name of 9 to 16 letters, which could be missed too, and is now fixed as [2644](2644-an-old-orders-name-in-other-capitals.md). The example above is odder than it need be: by counting, `WagesOfThePickersInJanuary` is beyond the search too.
+**Second reader.** The argument holds for names of over 16 letters. It did not cover a standing order's name of 9 to 16 letters, which could be missed too, and is now fixed as [2644](2644-an-old-orders-name-in-other-capitals.md).
+
+**What is fixed.** `WagesOfThePickersInJanuary` was beyond the search too. The device now also tries spellings in which no two capitals stand side by side. That finds six words in 26 letters, and four in 43. Five words in 45 letters were tried, and are still missed.
+On a device that has names from version 2, a new name of 26 letters then took 36 ms to check, against 13 ms before, on a busy machine. The test is `TestANameThatVersionTwoStoredAsWordsRunTogetherPaysOnce`.

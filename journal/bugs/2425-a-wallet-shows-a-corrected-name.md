@@ -19,3 +19,5 @@ Found by: the model that fixed [2223](2223-a-name-check-goes-by-an-old-name.md).
 **Test.** `TestADeviceThatHasSyncedShowsAPayeesCorrectedName`, which is expected to fail.
 
 **Read again** by a model that had not seen the argument. No small fix was found. Asking the committee only when a request's name differs from the kept one would spare the daily checks. But that needs signal before the payment is shown, and would leave the old name on typed payments and in the history.
+
+**An attempt.** Each sync read the statement's newest page again, since that comes with its payees' present names. The test above then passed. But it added a page to every sync of every device, would miss any payee beyond that page, and failed three of the wallet's tests, among them `TestTheLabAsksOfTheNodesJustWhatAWalletDoes`. We took it out.

@@ -10,6 +10,6 @@ Found by: a model that tested the clients.
 
 **Fix.** A known payment counts as later than a newly heard refund if the dates say so, and the refund does not say that the bill was paid. The ledger's order would reopen a discounted bill whose last payer syncs late. Demanding both was tried first, and a tester got round it with a refund that synced last.
 
-**Cost.** The dates rest on two clocks. If they put a discount before a last part that the refunding device had not heard of, the till asks for the discount again. If they err the other way, by more than the time between the refund and the part, the till still takes the refund for a discount. Nothing else orders two spends that were made apart.
+**Cost.** The fix holds only while the two devices' clocks agree to within the time between the refund and the part. The rest is open, as [2845](2845-a-wrong-clock-makes-a-refund-a-discount.md).
 
 **Tests.** The transcripts "A part that was paid back does not count because the till has since taken a receipt", "Nor does a part that was paid back count because its refund is confirmed last" and "But a discount is one, though the last part's payer syncs only after it".

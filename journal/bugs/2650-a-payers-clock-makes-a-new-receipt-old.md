@@ -8,8 +8,8 @@ Found by: a model that tested the core.
 
 **Cause.** The till took a confirmed payment's age from the payer's date. Since [2420](2420-a-request-is-paid-twice-with-signal.md), such a payment is often confirmed before it is shown.
 
-**Fix.** The till passes over that date if it made the request itself within the last ten minutes. A typed payment has no such witness, and docs/money.md now lists that doubt.
+**Fix.** The till passes over that date if it made the request itself within the last ten minutes. It does so too for a typed payment whose grant was certified within them. Any other payment has no such witness, which is open as [2846](2846-a-payers-clock-makes-a-typed-payment-old.md).
 
 **Cost.** None.
 
-**Tests.** The transcript "A payer's clock does not make the payment of a new request seem old".
+**Tests.** The transcripts "A payer's clock does not make the payment of a new request seem old" and "Nor does a payer's clock make a typed payment under a new grant seem old".

@@ -8,8 +8,9 @@ Found by: a model that tested the core.
 
 **Cause.** The device cannot tell such a clock from a long time with no signal, and took its word for today.
 
-**Fix.** If by its clock it has had no sync for longer than a grant lasts, the device asks for a sync or a `--first`. A smaller error in a clock cannot be told from the time passing, which is [412](412-wrong-clocks.md).
+**Fix.** If by its clock it has had no sync for longer than a grant lasts, the device asks for a sync or a `--first`. The wallet offers the day that the device would choose, which goes by the committee's clock, and offers none where the device would ask. At first it still offered the page's date.
+A smaller jump of a clock since the last sync cannot be told from the time passing, which is open as [412](412-wrong-clocks.md).
 
-**Cost.** A script that adds an order on a device that has long been away must sync first, or give `--first`.
+**Cost.** A script that adds an order on a device that has long been away must sync first, or give `--first`. In such a wallet, the member must pick the day.
 
-**Tests.** The transcript "A device whose clock may be far ahead does not guess an order's first day".
+**Tests.** The transcript "A device whose clock may be far ahead does not guess an order's first day", `TestADeviceWhoseClockIsFarAheadGivesTheTrueDateOrNone` and `TestLong_AWalletWhoseClockIsFarAheadDoesNotOfferToStartAnOrderThen`.

@@ -26,3 +26,5 @@ What bounds it: a request over ten minutes old has no default amount, and a devi
 **A case that is open by choice.** An account's only device pays a plain request with `pay`, which hands nothing over. Before it syncs, the member adds a second device and gives that the same request. It pays too, though both have signal. The wallet and `serve` sync by themselves, and leave no time for this.
 A first fix of [2420](2420-a-request-is-paid-twice-with-signal.md) had every payment of a request confirmed at once, which closes it. But that also hands over the device's earlier payments, which both releases leave until a sync. `receipt SEQ` then has no receipt to show, so we did not break every script with one device for this case.
 `TestADeviceThatIsAddedAfterARequestWasPaidDoesNotPayItAgain` is expected to fail.
+
+**Tried again.** With that change, `TestRequestAndReceiptTravelAsQRCodesAndOnlyTheTillThatAskedAccepts` failed, because `receipt 1` gave `already_confirmed`. Nor can the second device close the case. While the first sends nothing, the committee's answer is the same whether or not it has paid.
