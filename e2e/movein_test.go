@@ -115,6 +115,33 @@ func TestAListWithNoOldNumbersBringsItsBalancesOnce(t *testing.T) {
 	w.equal("accounts", w.do("overview STEWARD").Accounts, 4)
 }
 
+func TestANewReferenceDoesNotBringAnEditedListAgain(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	const head = "member_no;name;balance;limit\n"
+	w.write("members.csv", head+"1;Ada;5;9\n2;Ben;-7;9\n3;Cy;2;9\n")
+	w.do("account import STEWARD members.csv")
+	for _, rows := range []string{";Ada;5;9\n;Ben;-7;9\n;Cy;2;9\n", "B1;Ada;5;9\nB3;Cy;2;20\nB2;Ben;-7;9\n"} {
+		w.write("edited.csv", head+rows)
+		w.says(w.refused("already_imported", "account import STEWARD edited.csv --ref again --namesakes").Message, "line 2: Ada", "10000119")
+	}
+
+	transport := dial.New(dial.Options{})
+	defer transport.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	c, edited := client.New(w.Roster, transport, client.Options{}), fixture.Must(steward.ParseMembers([]byte(w.read("edited.csv"))))
+	now := fixture.Must(c.Recent(ctx))
+	drafted := steward.Import{Members: edited.Members, Ref: "again", Seen: c.Point(), Expires: now.Time.Add(client.OrderLife)}.Orders()
+	w.write("drafted.json", string(fixture.Must(drafted.Encode())))
+	w.refused("already_imported", "order propose STEWARD drafted.json --namesakes")
+	w.equal("accounts", w.do("overview STEWARD").Accounts, 3)
+
+	w.write("ferry.csv", head+"B1;Ada;5;9\nB2;Di;-5;9\n")
+	for range 2 {
+		w.says(w.text("account import STEWARD ferry.csv --ref again --namesakes"), "Imported 2 accounts")
+	}
+}
+
 func TestLong_AMoveThatCannotBeFinishedIsUndone(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.refused("not_waiting", "account undo-import STEWARD")

@@ -37,11 +37,13 @@ func (d Duplicate) sameAs() string {
 	return fmt.Sprintf("is the name of account %s", d.Account)
 }
 
-func (d Duplicate) String() string {
+func (d Duplicate) String() string { return d.who() + " " + d.sameAs() }
+
+func (d Duplicate) who() string {
 	if d.Line == 0 {
-		return d.Name + " " + d.sameAs()
+		return d.Name
 	}
-	return fmt.Sprintf("line %d: %s %s", d.Line, d.Name, d.sameAs())
+	return fmt.Sprintf("line %d: %s", d.Line, d.Name)
 }
 
 // WriteDuplicates lists them for a spreadsheet.
@@ -149,7 +151,7 @@ type register map[[2]string]protocol.AccountID
 
 func (r register) add(account protocol.AccountID, name, memberNo string) {
 	name = protocol.NameKey(name)
-	for _, key := range [][2]string{{name}, {"", oldNumberKey(memberNo)}} {
+	for _, key := range [][2]string{{name}, {"", oldNumberKeys(memberNo)[0]}} {
 		r[key] = cmp.Or(r[key], account)
 	}
 }
@@ -158,8 +160,11 @@ func (r register) add(account protocol.AccountID, name, memberNo string) {
 func (r register) find(member *protocol.Opening) (row Duplicate, key string) {
 	key = protocol.NameKey(member.Name)
 	row = Duplicate{Name: member.Name, MemberNo: member.MemberNo, Account: r[[2]string{key}]}
-	if same := r[[2]string{"", oldNumberKey(member.MemberNo)}]; same != 0 && member.MemberNo != "" {
-		row.Account, row.Certain = same, true
+	for _, number := range oldNumberKeys(member.MemberNo) {
+		if same := r[[2]string{"", number}]; same != 0 && member.MemberNo != "" {
+			row.Account, row.Certain = same, true
+			break
+		}
 	}
 	return row, key
 }
@@ -169,7 +174,7 @@ func (r register) find(member *protocol.Opening) (row Duplicate, key string) {
 // No report finds many old numbers.
 func accountsLike(ctx context.Context, reader client.Reader, members []protocol.Opening, progressed func()) (open register, err error) {
 	if open = (register{}); len(members) > 4*protocol.MaxPage || protocol.HasMemberNos(members) {
-		err = open.readAll(ctx, reader, progressed)
+		err = eachAccount(ctx, reader, progressed, open.add)
 	} else {
 		err = open.readNamesakes(ctx, reader, members, progressed)
 	}
@@ -196,7 +201,8 @@ func (r register) readNamesakes(ctx context.Context, reader client.Reader, membe
 	return nil
 }
 
-func (r register) readAll(ctx context.Context, reader client.Reader, progressed func()) error {
+// eachAccount reads every account but those of an import that was undone.
+func eachAccount(ctx context.Context, reader client.Reader, progressed func(), take func(account protocol.AccountID, name, memberNo string)) error {
 	for first := protocol.Reserve + 1; first != 0; progressed() {
 		view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryBalances, Account: first})
 		if err != nil {
@@ -204,7 +210,7 @@ func (r register) readAll(ctx context.Context, reader client.Reader, progressed 
 		}
 		for i, row := range view.Balances.Rows {
 			if !row.Undone {
-				r.add(first+protocol.AccountID(i), row.Name, row.MemberNo)
+				take(first+protocol.AccountID(i), row.Name, row.MemberNo)
 			}
 		}
 		first = view.Balances.Next

@@ -41,10 +41,11 @@ func ParseMembers(file []byte) (list MemberList, err error) {
 	err = rows.Each(func(row table.Row) error {
 		given = append(given, row)
 		member, err := parseMember(row.Cell)
-		if number := oldNumberKey(member.MemberNo); numbered[number] > 0 {
-			return fmt.Errorf("the member number %q is on line %d too", member.MemberNo, numbered[number])
-		} else if number != "" {
-			numbered[number] = row.Line
+		keys := oldNumberKeys(member.MemberNo)
+		if i := slices.IndexFunc(keys, func(key string) bool { return numbered[key] > 0 }); i >= 0 {
+			return fmt.Errorf("the member number %q is on line %d too", member.MemberNo, numbered[keys[i]])
+		} else if keys[0] != "" {
+			numbered[keys[0]] = row.Line
 		}
 		list.Members, list.lines = append(list.Members, member), append(list.lines, row.Line)
 		return err

@@ -75,8 +75,10 @@ func (m Mover) Check(ctx context.Context, list MemberList, ref string, progresse
 		return false, m.refuseSecondBooks(ctx, progressed)
 	}
 	switch err := m.refuseUnfinished(ctx); {
-	case err != nil || taken == none:
+	case err != nil || taken == none && ref == "": // These are the ledger's first books.
 		return false, err
+	case taken == none:
+		return false, m.refuseSameBooks(ctx, list, progressed)
 	case undone != none:
 		return false, protocol.Errorf(protocol.AlreadyImported, "the import of balances%s was undone; unless they have moved in since, begin again with a new reference (--ref NAME)", under)
 	case list.HasNumbers(): // If they show that it is the same, a reference would be no help.
@@ -102,9 +104,14 @@ func (m Mover) refuseSecondBooks(ctx context.Context, progressed func()) error {
 	return nil
 }
 
-// CheckOrders is for a steward who is about to sign. Under version 2, it refuses books if others have come since they were drafted.
+// CheckOrders is for a steward who is about to sign. It refuses books that have come since they were drafted, and under version 2 any but the first.
 func (m Mover) CheckOrders(ctx context.Context, orders Orders, progressed func()) error {
-	if orders[0].Action.Books == (protocol.Books{}) || !m.isUnderVersion2() {
+	if books := orders[0].Action.Books; books.Ref != "" {
+		if taken, err := m.IsUsed(ctx, books.RefName()); taken || err != nil { // They have begun, or the ledger will refuse them.
+			return err
+		}
+		return m.refuseSameBooks(ctx, MemberList{Members: orders.Openings()}, progressed)
+	} else if books == (protocol.Books{}) || !m.isUnderVersion2() {
 		return nil
 	}
 	for _, order := range orders {

@@ -18,6 +18,8 @@ var (
 	groupedNumber = regexp.MustCompile(`^[1-9]\d{0,2}([.,' \x{2019}\x{a0}\x{202f}]\d{3})+$`)
 	// numberLabel matches a word that only says that a number follows. Letters that touch the digits may name other books, as in NO71.
 	numberLabel = regexp.MustCompile(`^((?i:member|membership|socio|id|no|nr|nro|n[uú]m|number|n[uú]mero)[.:#\pZ]+|(?i:n\.?[°º]|№|id)[-.:\pZ]*)*(N[or](\d))?`)
+	// labelOrSeries captures capitals that may be a label, or the name of some books.
+	labelOrSeries = regexp.MustCompile(`^(N[OR])\pZ+\d`)
 	// numberPart matches letters, or digits with whatever stands between them.
 	numberPart = regexp.MustCompile(`[\pL\pM]+|\pN([^\pL]*\pN)?`)
 )
@@ -51,4 +53,17 @@ func oldNumberKey(number string) string {
 		parts[i] = strings.Join(runs, "-")
 	}
 	return cmp.Or(strings.Join(parts, ""), protocol.MemberNoKey(number))
+}
+
+// oldNumberKeys returns the key under which a number is filed, and then those of the others that it may be a spelling of.
+// NO 17 may be 17 or NO17, but nobody who writes it so means NR 17.
+func oldNumberKeys(number string) []string {
+	key := oldNumberKey(number)
+	if found := labelOrSeries.FindStringSubmatch(protocol.BareMemberNo(number)); found != nil {
+		series := strings.ToLower(found[1])
+		return []string{series + " " + key, key, series + key}
+	} else if strings.HasPrefix(key, "no") || strings.HasPrefix(key, "nr") {
+		return []string{key, key[:2] + " " + key[2:]}
+	}
+	return []string{key, "no " + key, "nr " + key}
 }

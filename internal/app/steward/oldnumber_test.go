@@ -20,3 +20,16 @@ func TestAnOldNumberIsKnownHoweverItIsSpelt(t *testing.T) {
 		require.Equal(t, isSame, row.Certain, number)
 	}
 }
+
+func TestTwoSeriesOfOldNumbersMayLookLikeLabels(t *testing.T) {
+	for other, isSame := range map[string]bool{"NR 17": false, "NR-17": false, "NO 18": false, "17": true, "No. 17": true, "Nr 17": true, "NO 017": true, "NO17": true, "NO-17": true} {
+		for _, pair := range [][2]string{{"NO 17", other}, {other, "NO 17"}} {
+			open := register{}
+			open.add(7, "Bo", pair[0])
+			row, _ := open.find(&protocol.Opening{Name: "Cy", MemberNo: pair[1]})
+			require.Equal(t, isSame, row.Certain, pair)
+			_, err := ParseMembers([]byte("member_no;name;limit\n" + pair[0] + ";Bo;5\n" + pair[1] + ";Cy;5"))
+			require.Equal(t, isSame, err != nil, pair)
+		}
+	}
+}
