@@ -114,7 +114,7 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 	passed := 0
 	for _, order := range orders {
 		confirmation, err := c.SubmitOrder(ctx, order, steward...)
-		if protocol.CodeOf(err) == protocol.NameUsed && order.Action.Books != (protocol.Books{}) {
+		if cameOtherwise(order, protocol.CodeOf(err)) {
 			opened, passed = append(opened, make([]protocol.AccountID, len(order.Action.Openings))...), passed+1
 			continue
 		} else if protocol.CodeOf(err) == protocol.AlreadyImported {
@@ -131,6 +131,11 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 		return nil, protocol.Errorf(protocol.AlreadyImported, "another import has brought all these members and their balances, so nothing was opened")
 	}
 	return opened, nil
+}
+
+// cameOtherwise reports whether an order's answer says that another import has brought that part of the books.
+func cameOtherwise(order *protocol.Order, answer protocol.Code) bool {
+	return answer == protocol.NameUsed && order.Action.Books != protocol.Books{}
 }
 
 // WriteCSV lists the accounts that were opened. A recovery key that the import

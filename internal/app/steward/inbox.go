@@ -40,6 +40,7 @@ type Proposal struct {
 
 	ids      []byte                 // of Orders, end to end
 	done     int                    // of Orders
+	passed   int                    // of Orders, since another import had brought their rows
 	openings int                    // in Orders
 	repeats  int                    // of those
 	pending  Orders                 // those that have not been decided
@@ -155,12 +156,14 @@ func (p *Proposal) add(order *protocol.Order, s standing) {
 	switch {
 	case s.result == nil:
 		p.pending, p.outOf = append(p.pending, order), append(p.outOf, s.withdrawn)
+	case cameOtherwise(order, s.result.Code):
+		p.passed++
 	case s.result.Code.Err() != nil:
 		p.Refusal = s.result.Code
 	default:
 		p.count(s.result.Code)
 		if len(order.Action.Openings) > 0 {
-			p.Opened = append(p.Opened, make([]protocol.AccountID, p.openings-len(p.Opened))...)
+			p.padOpened()
 		}
 		for i := range order.Action.Openings {
 			p.Opened = append(p.Opened, s.result.Account+protocol.AccountID(i))
@@ -169,12 +172,20 @@ func (p *Proposal) add(order *protocol.Order, s standing) {
 	p.openings += len(order.Action.Openings)
 }
 
+// padOpened gives Reserve for each opening so far that has no account.
+func (p *Proposal) padOpened() {
+	p.Opened = append(p.Opened, make([]protocol.AccountID, p.openings-len(p.Opened))...)
+}
+
 // judge looks at every order, since a steward can sign or withdraw from only some.
 func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
 	some := func(is func(*protocol.Order) bool) bool { return slices.ContainsFunc(p.pending, is) }
 	switch {
-	case p.done == len(p.Orders):
+	case p.passed == len(p.Orders):
+		p.State, p.Refusal = Refused, protocol.AlreadyImported
+	case p.done+p.passed == len(p.Orders):
 		p.State = Done
+		p.padOpened()
 	case p.Refusal != protocol.OK:
 		p.State = Refused
 	case some(func(o *protocol.Order) bool { return o.Action.Committee != nil && o.Action.Committee.Epoch <= in.Epoch }):

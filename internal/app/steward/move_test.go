@@ -1,6 +1,7 @@
 package steward_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -88,5 +89,39 @@ func TestFurtherBooksAreComparedWithEachEarlierList(t *testing.T) {
 				assert.ErrorContains(t, err, "the "+test.shared+" of an earlier import", how)
 			}
 		}
+	}
+}
+
+func TestAProposalFinishesAMoveThatAnotherImportBegan(t *testing.T) {
+	members := slices.Repeat([]protocol.Opening{{Name: "Ada", Balance: 1}}, 2*protocol.MaxOpenings)
+	members = append(members, protocol.Opening{Name: "Mill", Limit: 1000_00, Balance: -protocol.Amount(len(members))})
+	for _, others := range [][2]int{{0, 1}, {2, 3}, {0, 3}} { // the parts that the other import brings
+		ctx, committee := t.Context(), ledgertest.New(t)
+		c, key := client.New(committee.Founding, clienttest.Nodes{Committee: committee}, client.Options{}), committee.Stewards[0]
+		draft := func(secret byte, signers ...ed25519.PrivateKey) steward.Orders {
+			now := fixture.Must(c.Recent(ctx))
+			orders := steward.Import{Members: members, Secret: steward.Secret{secret}, Seen: c.Point(), Expires: now.Time.Add(client.OrderLife)}.Orders()
+			orders.Sign(c.Roster().Ledger, signers...)
+			return orders
+		}
+		fixture.Must(draft(1, committee.Stewards...)[others[0]:others[1]].Submit(ctx, c, func(int, protocol.Result) {}))
+		orders := draft(2, key)
+		id := fixture.Must(orders.Propose(ctx, c, key)).ID
+		listed := func() *steward.Proposal { return fixture.Must(steward.ReadInbox(ctx, c, key)).Find(id) }
+
+		orders.Sign(c.Roster().Ledger, committee.Stewards...)
+		_, err := c.SubmitOrder(ctx, orders[others[0]]) // an approval that is cut off
+		fixture.WantCode(t, err, protocol.NameUsed)
+		approved, err := orders.Propose(ctx, c, key)
+		if others[1]-others[0] == len(orders) {
+			fixture.WantCode(t, err, protocol.AlreadyImported)
+			assert.Equal(t, protocol.AlreadyImported, listed().Refusal)
+			continue
+		}
+		require.NoError(t, err, others)
+		assert.Equal(t, steward.Done, listed().State, others)
+		assert.Len(t, approved.Opened, len(members))
+		assert.Equal(t, approved.Opened, listed().Opened, others)
+		assert.Zero(t, fixture.Must(c.Reader(key).Overview(ctx)).RowsAwaited, others)
 	}
 }
