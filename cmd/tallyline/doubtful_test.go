@@ -94,8 +94,14 @@ func TestEveryFileThatVersionTwoReadRightlyIsRead(t *testing.T) {
 	if knownbug.Shown(t, 2543, "is refused") {
 		return
 	}
-	for _, text := range []string{"account,amount,ref\n@A,380,10 eggs\n@B,40,milk", "account,Amount (acorns)\n@A,380"} {
-		if readTyped(t, "batch", text) != nil {
+	for text, kind := range map[string]string{
+		"account,amount,ref\n@A,380,10 eggs\n@B,40,milk":   "batch",
+		"account,Amount (florets)\n@A,380":                 "batch",
+		"name,limit,note\nViña,1250.50,\nMill,7,50 eggs\n": "members",
+		"name,limit,memo\nOak,400,117\nElm,380,240":        "members",
+		"name,limit,member_no\nElm,500,17\nOak,250,":       "members",
+	} {
+		if readTyped(t, kind, text) != nil {
 			t.Errorf("%q is refused", text)
 		}
 	}
@@ -106,5 +112,16 @@ func TestNoTypedFileIsReadOtherwiseThanItWasMeant(t *testing.T) {
 		if readTyped(t, "batch", text) == nil {
 			t.Errorf("%q is read", text)
 		}
+	}
+}
+
+func TestAMultipleOfAKnownUnitIsNotThatUnit(t *testing.T) {
+	const titled = "%s\naccount,amount\n@A,380"
+	for _, text := range append(filled(titled, "Amounts in 1000 EUR|Amounts in EUR 1000|Beträge in 1.000 €|Amounts in k tallies|Amounts in dozens of acorns|Amounts in half acorns"),
+		"account;amount;currency\n@A;380;1000 EUR") {
+		assert.ErrorContains(t, readTyped(t, "batch", text), "line ", text)
+	}
+	for _, text := range filled(titled, "Amounts in EUR for 100 members|Amounts in 2027 euros|Paid in 100 EUR notes|Members in 1000 households") {
+		assert.NoError(t, readTyped(t, "batch", text), text)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -216,9 +215,6 @@ func (s *madeSheet) spoil() (fault, text string) {
 
 const madeSheets = 3000
 
-// unproved matches the refusals of right files that have just the form of wrong ones, as in bug 2543.
-var unproved = regexp.MustCompile(`\d,2 goats could be one amount|\((acorns|FMC)\)" may change`)
-
 func TestFilesAsPeopleSaveThemAreReadAsTheyWereMeant(t *testing.T) {
 	dir, lists, takenForTotals := t.TempDir(), 0, 0
 	for seed := range uint64(madeSheets) {
@@ -230,8 +226,6 @@ func TestFilesAsPeopleSaveThemAreReadAsTheyWereMeant(t *testing.T) {
 		if got, err := s.read(dir, text); err != nil && strings.Contains(err.Error(), "looks like a total") {
 			takenForTotals++
 			t.Logf("seed %d: %v\n%s", seed, err, text)
-		} else if err != nil && unproved.MatchString(err.Error()) {
-			continue
 		} else if assert.NoError(t, err, "seed %d:\n%s", seed, text) {
 			assert.Equal(t, s.meant, got, "seed %d:\n%s", seed, text)
 		}

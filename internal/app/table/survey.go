@@ -46,7 +46,7 @@ func (t *Table) numbersUnder(at int) *regexp.Regexp {
 
 // holds reports whether the file shows that a column has numbers such as the one with which a cell begins.
 func (t *Table) holds(cells []string, at int) bool {
-	if t.columnAt(at).Amount {
+	if t.columnAt(at).Amount || isCount(cells[at]) {
 		return true
 	}
 	s, column := t.shapeAt(cells, at), t.survey().columns[at]
@@ -57,6 +57,15 @@ func (t *Table) holds(cells []string, at int) bool {
 	}
 	alike := column.lengths[s.digits-1] + column.lengths[s.digits] + column.lengths[s.digits+1]
 	return isNamed && (s.digits > 3 || cells[at][0] == '+' || alike >= min(2, t.survey().rows)) || s.kind == whole && column.numbersRows || column.certain[s.class()]
+}
+
+// fewPieces matches a number up to a dozen, but for the 5 and the 10 with which prices end.
+var fewPieces = regexp.MustCompile(`^([2346-9]|1[12]) `)
+
+// isCount reports whether a cell begins like "2 goats".
+func isCount(cell string) bool {
+	number := fewPieces.FindString(cell)
+	return number != "" && startsWith(cell[len(number):], countedWords)
 }
 
 // A shape is how a cell that begins with a number looks.

@@ -181,7 +181,7 @@ func TestAnAmountThatACommaCutIsSeenWhateverFollowsIt(t *testing.T) {
 func TestNumbersSideBySideAreReadIfTheRestOfTheFileExplainsThem(t *testing.T) {
 	for headings, rows := range map[string]string{
 		"hours": "400,40|380,38", "tax": "400,120|380,95.5", "plot": "400,7|380,12", "phone": "400,555 0142|380,5550199", "approved": "400,1|380,1",
-		"address": "400,12 high st|380,221 long rd", "note": "400,12 kg|380,250 g butter", "when": "400,12 Jan|380,03/2027", "for": "400,8 Jan wages|380,8 Jan wages",
+		"address": "400,12 high st|380,221 long rd", "note": "400,12 eggs|380,250 g butter", "notes": "400,12 kg|380,250 g butter", "when": "400,12 Jan|380,03/2027", "for": "400,8 Jan wages|380,8 Jan wages",
 		"recovery": "400,12c0ffee5d88b01a|380,7e55aa01bc3d9f02|1,195d88b0aa7c31fe", "email": "400,12oaks@example.org|380,",
 		"ref": "400,101|380,102", "card": "400,14|380,11|90,12", "hours,ref": "400,40,20451|380,38,31007",
 		"memo": "400,117|380,240|1250,388", "details": "400,12 eggs|380,milk|95.5,2 goats",
@@ -197,6 +197,7 @@ func TestNumbersSideBySideAreRefusedIfNothingShowsThatTheyAreTwo(t *testing.T) {
 	for headings, files := range map[string][]string{
 		"ref": {"125,432|231,874|118,500", "412,50 repairs|380,wages", "412,37 repairs|380,40 hours", "412,8 repairs", "412,8|380,wages", "1,5k", "412,50 20451",
 			"412,50|380.25,101", "412,50|380,101|400,102|410,103", "410,50|380,49|400,50|410,51", "412,50 repairs|380.00,12 eggs", "412,25 January wages|380,wages"},
+		"note":      {"412,5 eggs", "412,10 eggs", "412,50 eggs", "412,02 goats", "412,2goats", "412,2 goats|380.00,wages"},
 		"hours":     {"410,50|380,", "410,05|380,40", "410,50|380.00,40", "15,500|9500,40", "15,250.75|380,40"},
 		"hours,ref": {"410,50,38|380,25,40"}, "month,ref": {"410,75,May|380,99,May"},
 	} {
@@ -237,7 +238,7 @@ func TestWhatChangesNoAmountIsPassedOver(t *testing.T) {
 		"name,limit,\nMill,7,owes a few cents",
 		"name,limit,address\nMill,7,\"Mill Farm\nUnit 2, 14 Quay Rd, Northby\"",
 	}
-	for note := range strings.SplitSeq("tallies|in points|руб.|Punkte|M-Pesa|max 1000|for 40 hours|incl. 20% VAT|credit units|Ferrowmere credits|monthly|after tax|incl. VAT|max|Jan-27|2027-01|Q1|1-7 Jan|week ending 8 Jan|enero|zł|S/|FCFA", "|") {
+	for note := range strings.SplitSeq("tallies|in acorns|in points|руб.|Punkte|M-Pesa|max 1000|for 40 hours|incl. 20% VAT|credit units|Ferrowmere credits|monthly|after tax|incl. VAT|max|Jan-27|2027-01|Q1|1-7 Jan|week ending 8 Jan|enero|zł|S/|FCFA", "|") {
 		files = append(files, "name,Limit ("+note+")\nMill,7")
 	}
 	for _, file := range files {

@@ -30,6 +30,8 @@ var (
 	ownSigns = regexp.MustCompile(`(?i)(negative|minus|[-−])[ =:]*(is |means |if |for )?(in )?(debts?|debit|owes|owing|owed\))|(debts?|debits?|owing) (are |is |as )?(negative|minus|below zero)`)
 	// measured matches a remark with its own number, such as "for 40 hours" or "20% VAT", and short forms such as "c/f".
 	measured = regexp.MustCompile(`(?i)\b(per (week|month)|flat rate|hours [x×*] rate|all items|ferrowmere)\b|\b(\d+([.,]\d+)?|two|three|four) ?(%|(hours|hrs|days|weeks|months)\b)|\b([bc]/[df]|w/[ce]|e\.g)\b|\bs/|\b(max|note|semana|semaine|woche) \d+|\b(0\.00|\d\d+\.\d\d)\b|\b(januar|februar|märz|janvier|février|mars|avril|mai|jun[ei]|juin|jul[iy]|juillet|août|oktober|dezember|(sept|nov|déc)embre|octobre)\b|\bm-pesa|\bcol(umn|\.)? \pL\b`)
+	// inThousands captures the word after "in 1,000".
+	inThousands = regexp.MustCompile(`(?i)\b(?:in|en|em) 1(?:[,.'’\pZ]?000)+\pZ?([\pL\p{Sc}]+)`)
 	// statedUnit captures what a title says that its numbers are in.
 	statedUnit  = regexp.MustCompile(`(?i)\b(?:(?:amounts|figures|values|sums)(?: are)?(?: shown| given| stated)? in|currency:) ([^-–,;.()\t|"]+)`)
 	capitalised = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
@@ -93,15 +95,27 @@ func (c Column) unitOf(heading string) (unit string, plain bool) {
 	return unit, !turnsSign && !strings.ContainsAny(name+note, "%‰")
 }
 
-// namesWholeUnit reports whether some words that state a unit have a known one among them, or no unknown word.
-func namesWholeUnit(words string) bool {
-	_, plain := Column{}.unitOf("(" + words)
-	return plain || HasWord(words, ownUnits...) || HasWord(words, "currency", "credits") || slices.ContainsFunc(wordsAsTyped(words), IsCurrency)
+// namesWholeUnit reports whether some words that state a unit have no unknown word, or a known unit that nothing multiplies.
+func namesWholeUnit(text string) bool {
+	_, plain := Column{}.unitOf("(" + text)
+	words := wordsAsTyped(text)
+	at := slices.IndexFunc(words, isUnit)
+	if plain || at < 0 {
+		return plain
+	}
+	multiplies := func(word string) bool { return isScale(word) || HasWord(word, multipleWords...) }
+	return !slices.ContainsFunc(words[:at], multiplies) && (at+2 != len(words) || !multiplies(words[at+1]))
+}
+
+func isUnit(word string) bool {
+	return IsCurrency(word) || HasWord(word, ownUnits...) || HasWord(word, "currency", "credits")
 }
 
 // namesScale reports whether a line of prose speaks of parts or multiples of a unit, as "Ten Cent Store" does not.
 func namesScale(line string) bool {
 	if stated := statedUnit.FindStringSubmatch(line); stated != nil && !namesWholeUnit(stated[1]) && !startsWith(stated[1], styleWords) {
+		return true
+	} else if counted := inThousands.FindStringSubmatch(line); counted != nil && isUnit(counted[1]) {
 		return true
 	}
 	line = noScale.ReplaceAllString(line, " ")

@@ -8,6 +8,8 @@ var (
 	timeWords    = protocol.Words("hours hour hrs hr days weeks months shifts nights horas días semanas meses heures jours stunden tage giorni dias uren godziny часы")
 	measureWords = protocol.Words("minutes mins qty quantity pcs pieces items dozen dozens percent bags boxes crates sacks bales trays bottles jars cartons packs bunches bundles loaves metres gallons " +
 		"kg kilos grams lb lbs tonnes tons litres liters km acres hectares cantidad quantité menge anzahl")
+	// countedWords name goods that are sold by the piece.
+	countedWords = protocol.Words("eggs goats hens chickens chicks ducks geese rabbits lambs sheep pigs piglets calves cows cabbages melons cheeses cakes meals tickets")
 	// codeWords head a column that numbers or counts things.
 	codeWords = protocol.Words("no nr num number id code memberno plot invoice order factura rechnung facture age count shares número nº nummer")
 	// sumWords head a column of money.
@@ -25,8 +27,10 @@ var (
 	// shortScales do so only where a unit is expected, since they are also names, initials or plain words.
 	shortScales = protocol.Words("c ct cts ctvs p gbx zac gr k m mn mln mm mio bn mil mille miles mila ribu juta elfu tens minor smallest " +
 		"sen senti sente santim fen fils öre øre bani thebe tiyin fillér haléře")
+	// multipleWords do so only beside a unit.
+	multipleWords = protocol.Words("10 100 1000 10000 100000 1000000 000 half dozen dozens")
 	// ownUnits are what cooperatives call their unit, and short forms that name a currency only where a unit is expected.
-	ownUnits = protocol.Words("tally tallies points puntos punkte lets taler tly kshs ushs tshs shs r n rm bs q fr ft tl")
+	ownUnits = protocol.Words("tally tallies points puntos punkte lets taler acorns bobbins talents talente tly fmc kshs ushs tshs shs r n rm bs q fr ft tl")
 	// styleWords say how figures are printed.
 	styleWords = protocol.Words("brackets parentheses red bold italics")
 	// unitWords and remarkWords are all that a heading may say in brackets, besides a date and a unit. A remark might turn the sign of a balance.
