@@ -144,6 +144,31 @@ func TestALimitThatACommaCutIsSeenWhereItsRowIsUnlikeTheOthers(t *testing.T) {
 	})
 }
 
+func TestALimitThatACommaCutIsSeenWhereItBreaksTheCount(t *testing.T) {
+	const list, cut = "name,limit,member_no\nElm,100,%d\nAsh,200,%d\nOak,250,%d\nYew,350,%d\nFir,100,%d", "line 4: 250,50 could be one amount"
+	wantLists(t, map[string]string{
+		fmt.Sprintf(list, 1, 2, 50, 4, 5):                    cut,
+		fmt.Sprintf(list, 101, 102, 50, 103, 104):            cut,
+		fmt.Sprintf(list, 46, 47, 50, 48, 49):                "",
+		fmt.Sprintf(list, 7, 31, 50, 12, 88):                 "",
+		fmt.Sprintf(list, 1, 2, 37, 4, 5):                    "",
+		fmt.Sprintf(list, 1, 2, 3, 4, 50):                    "",
+		"name,limit,month\nElm,100,1\nAsh,200,1\nOak,250,50": cut,
+		"name,limit,week\nElm,100,1\nAsh,200,1\nOak,250,50":  "",
+	})
+}
+
+func TestOneStaleSubtotalHidesNoOthers(t *testing.T) {
+	const group, all = "Elm,500\nOak,300\nAsh,200\nYew,450\n", "and so does line 11, and so does line 16"
+	const list = "name,limit\n" + group + "Hill,%d\n" + group + "Dale,%d\n" + group + "Quay,%d"
+	wantLists(t, map[string]string{
+		fmt.Sprintf(list, 1250, 1450, 1450): all,
+		fmt.Sprintf(list, 1450, 1350, 1450): all,
+		fmt.Sprintf(list, 1450, 1450, 1950): all,
+		fmt.Sprintf(list, 2000, 1450, 5000): "",
+	})
+}
+
 func TestALoneSubtotalThatOnlyItsSumMarksOpensNoAccount(t *testing.T) {
 	if knownbug.Shown(t, 2269, "Riverside is read as a member") {
 		return

@@ -115,7 +115,7 @@ func totalsIn(list []listed) (totals []listed) {
 			section = sum.limit
 		}
 	}
-	return append(totals, subtotalsThroughout(list)...)
+	return slices.Concat(totals, subtotalsThroughout(list), outsizedSubtotals(list))
 }
 
 // areApart reports whether an empty line stands between two neighbours.
@@ -178,8 +178,10 @@ func (row listed) isLabel() bool {
 }
 
 // hasOddLimit reports whether a limit is one that nobody else has, and that a steward would hardly choose.
-func (row listed) hasOddLimit() bool {
-	return row.holders == 1 && !slices.Contains([]string{"1", "15", "2", "25", "3", "4", "5", "75"}, strings.TrimRight(fmt.Sprint(int64(row.Limit)), "0"))
+func (row listed) hasOddLimit() bool { return row.holders == 1 && isOdd(row.Limit) }
+
+func isOdd(limit protocol.Amount) bool {
+	return !slices.Contains([]string{"1", "15", "2", "25", "3", "4", "5", "75"}, strings.TrimRight(fmt.Sprint(int64(limit)), "0"))
 }
 
 // hasHint looks for a word for a total in the name, or in another cell that is as short as a label.
@@ -219,6 +221,28 @@ func subtotalsThroughout(list []listed) (totals []listed) {
 	mayBeMember := func(row listed) bool { return row.holders > 1 && row.Limit <= 2*largest || row.isEnrolled() }
 	goesOn := group.terms > 0 && slices.ContainsFunc(totals, func(row listed) bool { return row.Limit <= 2*largest || row.isEnrolled() })
 	if len(totals) < 2 || goesOn || !slices.ContainsFunc(totals, listed.hasOddLimit) && slices.ContainsFunc(totals, mayBeMember) {
+		return nil
+	}
+	return totals
+}
+
+// outsizedSubtotals returns the rows that are far above the three or more before them, if most are also just their sum.
+// The others are then sums that are out of date. Round sums, and sums of equal limits, come too often by chance to count.
+func outsizedSubtotals(list []listed) (totals []listed) {
+	var group tally
+	var largest protocol.Amount
+	exact := 0
+	for _, row := range list {
+		if group.terms >= 3 && row.Limit > 2*largest && !row.isEnrolled() {
+			if row.Limit == group.limit && isOdd(row.Limit) && row.Limit != largest*protocol.Amount(group.terms) {
+				exact++
+			}
+			totals, group, largest = append(totals, row), tally{}, 0
+		} else if row.Limit > 0 {
+			group.limit, group.terms, largest = group.limit+row.Limit, group.terms+1, max(largest, row.Limit)
+		}
+	}
+	if exact < 2 || 2*exact <= len(totals) {
 		return nil
 	}
 	return totals

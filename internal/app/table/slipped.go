@@ -131,6 +131,10 @@ func (t *Table) looksCut(cells []string, c cut) bool {
 		return true
 	case t.shapeAt(cells, c.at+1).kind == labelled:
 		return false
+	case isRound(c.after) && c.after == t.survey().columns[c.at+1].stray:
+		return true
+	case len(cells[c.at+1]) == 2 && c.after > "14" && protocol.Fold(t.Headings[c.at+1]) == "month": // Some pay a 13th and a 14th.
+		return true
 	}
 	others := t.survey().columns[c.at]
 	amount, _ := protocol.ParseAmount(c.before) // its reader refuses a bad one

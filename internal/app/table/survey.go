@@ -129,6 +129,7 @@ type contents struct {
 	numbers, plain int            // how many cells are numbers, and how many of those are unlike cents and round thousands
 	wholes         []int          // in order of size
 	numbersRows    bool           // those are all different, and fill most of their range
+	stray          string         // the one that interrupts a count, like the 50 in 1, 2, 50, 4
 
 	// These are only for a column that is read as amounts.
 	amounts []protocol.Amount // in order of size
@@ -162,6 +163,7 @@ func (t *Table) survey() *survey {
 		}
 	}
 	for _, c := range s.columns {
+		c.stray = strayIn(c.wholes)
 		slices.Sort(c.amounts)
 		slices.Sort(c.wholes)
 		last := len(c.wholes) - 1
@@ -169,6 +171,25 @@ func (t *Table) survey() *survey {
 	}
 	t.surveyed = s
 	return s
+}
+
+// strayIn returns the number that is far from all the others, if those count up by one on both sides of it.
+func strayIn(numbers []int) string {
+	counted := func(run []int) (n int) {
+		for n < len(run) && run[n] == run[0]+n {
+			n++
+		}
+		return n
+	}
+	at, last := counted(numbers), len(numbers)-1
+	if last < 3 || at >= last || counted(numbers[at+1:]) != last-at {
+		return ""
+	}
+	const near = 10 // as a latecomer's number is
+	if step := numbers[at+1] - numbers[at-1]; step != 1 && step != 2 || numbers[0]-near <= numbers[at] && numbers[at] <= numbers[last]+near {
+		return ""
+	}
+	return strconv.Itoa(numbers[at])
 }
 
 func (c *contents) add(cell string, s shape, isCertain bool) {
