@@ -12,4 +12,4 @@ Found by: the model that fixed the undoing of moves.
 
 **Cost.** It changes a rule of version 3, and no format.
 
-**Test.** `TestTheDebtsOfAMoveOfVersion2CanBeListedInSeveralOrders`, in `internal/ledger`.
+**Test.** `TestTheDebtsOfAMoveOfVersion2CanBeListedInSeveralOrders`, in `internal/ledger`. With the ledger from before f439fde6, it fails at its first order, which gets `unbalanced`.

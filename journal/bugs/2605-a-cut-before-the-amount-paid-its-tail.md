@@ -12,4 +12,4 @@ Found by: a model that tested the fixes to the reading of files.
 
 **Cost.** None is known.
 
-**Test.** `TestNoHeadingExcusesACommaThatMovesTheAmount`, in `cmd/tallyline`.
+**Test.** `TestNoHeadingExcusesACommaThatMovesTheAmount`, in `cmd/tallyline`. With the code from before e882d029, it fails for all five of its files.

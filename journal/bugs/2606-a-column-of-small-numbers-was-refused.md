@@ -12,4 +12,4 @@ Found by: a model that tested the fixes to the reading of files.
 
 **Cost.** A file in which every amount is cut like `125,432`, before such a column, is [2270](2270-a-cut-limit-in-a-short-row.md).
 
-**Test.** `TestFullColumnsOfNumbersAndEverydayUnitsAreRead`, in `cmd/tallyline`.
+**Test.** `TestFullColumnsOfNumbersAndEverydayUnitsAreRead`, in `cmd/tallyline`. With the code from before e882d029, it fails for the columns `Grade` and `Invoice No`.

@@ -12,4 +12,4 @@ Found by: a model that tested the fixes to the reading of files.
 
 **Cost.** None is known.
 
-**Test.** `TestFullColumnsOfNumbersAndEverydayUnitsAreRead`, in `cmd/tallyline`.
+**Test.** `TestFullColumnsOfNumbersAndEverydayUnitsAreRead`, in `cmd/tallyline`. With the code from before e882d029, it fails for the file with the column `YTD`.
