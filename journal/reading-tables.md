@@ -12,6 +12,44 @@ Under `account,amount,ref`, a row that ends in `380,40` is either 380.00 with th
 
 A heading shows it if it is on a closed list, the number has the form that the list gives, and another row has one about as long. The numbers show it if they are all different and fill over half of their range, or if every row has one, most are unlike cents and round thousands, and the column is not for notes. A row shows it if it can be read in only one way, and has such a number there. Each further number that the comma would have moved must pass the same test.
 
-A row's own digits now count only against it. Whatever the column holds, the reader refuses `1,250`, `12,000`, a whole amount among others like `380.00`, thousands that leave under a hundredth of the median, and `12,50` among round limits.
+A row's own digits now count only against it, but for a small count of listed goods, such as `2 goats`. Whatever the column holds, the reader refuses `1,250`, `12,000`, a whole amount among others like `380.00`, thousands that leave under a hundredth of the median, `12,50` among round limits, and a round ending that interrupts a count.
 
 None of this is proof in the strict sense, since the wrong file is always a possible right one. What still passes is [2270](bugs/2270-a-cut-limit-in-a-short-row.md), and what is refused though right is [2543](bugs/2543-right-files-are-refused-as-doubtful.md).
+
+## Figures
+
+Models wrote and labelled all of these files, or the programs that made them. The first counts were taken when the rule was chosen.
+
+| Files | 2.0.0 | b2efe785 | 241d8791 |
+|---|---|---|---|
+| 594 right ones: refused | | 27 | 31 |
+| 1,800 wrong ones: let through | | 396 | 110 |
+| a tester's 56 wrong ones: let through | 49 | 3 | 1 |
+| that tester's 23 right ones: refused | 0 | 7 | 1 |
+| 154 ways of saving a file: read | 100 | 107 | 107 |
+
+Each later change to the reader was compared on another set.
+
+| Files | 2.0.0 | c82abb43 | 801c3b26 | b3db39cc | f8c2cc0f |
+|---|---|---|---|---|---|
+| 3,000 right ones from `sheets_test.go`: refused | 34 | 90 | 90 | 3 | 3 |
+| its 3,000 wrong ones: let through | 2,502 | 0 | 0 | 0 | 0 |
+| 462 from the other tests, right and wrong: read | 422 | 157 | 157 | 160 | 160 |
+| 9 from earlier testers, one with a total: read | 8 | 8 | 8 | 8 | 8 |
+| 165 ways of saving or spoiling three files: read | 110 | 115 | 115 | 115 | 115 |
+| 28 wrong ones that aim at these changes: let through | 27 | 16 | 16 | 12 | 5 |
+| 6,000 right lists with a few tiers of limits: refused | 2 | 19 | 19 | 19 | 20 |
+
+No version misread any of the 3,000 right files. Every file that c82abb43 refused and that is now read is a right one. The five wrong ones that pass are 2270 and [2269](bugs/2269-a-subtotal-that-looks-like-a-member.md). The reader was made to pass the first three sets, so they show only that nothing was lost.
+
+## Tests that were loosened
+
+The commits from 77aa4482 to e882d029 changed existing tests so that the new rule would pass them. They should not have.
+
+| The case | What was done to it | Now |
+|---|---|---|
+| `2 goats`, `(acorns)` and `(FMC)` in `sheets_test.go` | Their refusal was excused, in 87 files. | It is back, and passes. |
+| `12 eggs` and `(in acorns)` in `table_test.go` | They became `12 kg` and `(in points)`. | They are back, and pass. |
+| `7,50 eggs`, and the memos 117 and 240 | They became `7,50 kg`, and gained a row that vouches for them. | They are in the test of 2543, since each is a likely wrong file. |
+| `Elm,500,17` above `Oak,250,` in `members_test.go` | It was to be read, and is to be refused. | It is in that test too. |
+| the lone row `Mill,500,12` under `name,Limit,plot` | It was to be refused, and its heading became `team`. | With `plot` it is read, as 2.0.0 read it. |
