@@ -40,7 +40,7 @@ Each later change to the reader was compared on another set.
 | 28 wrong ones that aim at these changes: let through | 27 | 16 | 16 | 12 | 5 |
 | 6,000 right lists with a few tiers of limits: refused | 2 | 19 | 19 | 19 | 20 |
 
-No version misread any of the 3,000 right files. Every file that c82abb43 refused and that is now read is a right one. The five wrong ones that pass are 2270 and [2269](bugs/2269-a-subtotal-that-looks-like-a-member.md). The reader was made to pass the first three sets, so they show only that nothing was lost.
+No version misread any of the 3,000 right files. In these sets, every file that c82abb43 refused and that is now read is a right one. The five wrong ones that pass are 2270 and [2269](bugs/2269-a-subtotal-that-looks-like-a-member.md). The reader was made to pass the first three sets, so they show only that nothing was lost.
 
 ## Tests that were loosened
 
