@@ -142,6 +142,22 @@ func TestANewReferenceDoesNotBringAnEditedListAgain(t *testing.T) {
 	}
 }
 
+func TestAnImportLeavesOutAnInvitationThatWasReplaced(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.write("members.csv", "name,limit\nAda,9\nBen,9\nCy,9\nDi,9\n")
+	w.do("account import STEWARD members.csv --invite")
+	first := w.rows("members.import/accounts.csv")
+	w.do("account accept CHARTER --device phone --new di.key %s", first[3][3])
+	for _, row := range []int{0, 2} {
+		w.do("account invite STEWARD --account %s --new invitation%d", first[row][1], row)
+		first[row][3] = ""
+	}
+	w.says(w.text("account import STEWARD members.csv --invite"), "leaves out 2 invitations")
+	for i, row := range w.rows("members.import/accounts.csv") {
+		w.equal("the invitation of "+row[0], row[3], first[i][3])
+	}
+}
+
 func TestLong_AMoveThatCannotBeFinishedIsUndone(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.refused("not_waiting", "account undo-import STEWARD")

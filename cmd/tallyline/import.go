@@ -448,7 +448,7 @@ func (i imported) Text(w io.Writer) {
 		fmt.Fprintf(w, "Another import of these balances had opened the other %s. If its keys are lost, use `tallyline account invite`.\n", counted(i.Others, "account"))
 	}
 	if i.Void > 0 {
-		fmt.Fprintf(w, "The file leaves out %s, which expired, or became void when a steward or the clerk left or a loss was accepted. Use `tallyline account invite` for each of those members who has not joined.\n", counted(i.Void, "invitation"))
+		fmt.Fprintf(w, "The file leaves out %s, which expired, gave way to a newer one, or became void when a steward or the clerk left or a loss was accepted. Use `tallyline account invite` for each of those members who has not joined.\n", counted(i.Void, "invitation"))
 	}
 	if i.Credit > 0 {
 		fmt.Fprintf(w, "The opening balances are in: %s above zero, and as much below.\n", i.Credit)

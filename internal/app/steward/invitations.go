@@ -26,7 +26,7 @@ func (m Import) VoidInvitations(ctx context.Context, c *client.Client, key ed255
 			state, err := invitationState(ctx, c, key, m.Secret.RecoveryKey(row, opened[row]))
 			if progressed(); err != nil {
 				return nil, err
-			} else if ended = state.isVoid(); state == stillOpen || state == lapsed {
+			} else if ended = state.isVoid() && state != replaced; state == stillOpen || state == lapsed {
 				break
 			}
 		}
@@ -35,20 +35,53 @@ func (m Import) VoidInvitations(ctx context.Context, c *client.Client, key ed255
 				void[row] = true
 			}
 		}
+		if !ended && len(rows) > 0 {
+			if err := m.markReplaced(ctx, c.Reader(key), opened, rows, void, progressed); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return void, nil
+}
+
+// markReplaced adds to void those of one order's rows whose members have been invited again. The clerk cannot see that.
+func (m Import) markReplaced(ctx context.Context, reader client.Reader, opened []protocol.AccountID, rows []int, void map[int]bool, progressed func()) error {
+	rowOf := map[protocol.AccountID]int{}
+	for _, row := range rows {
+		rowOf[opened[row]] = row
+	}
+	for next := opened[rows[0]]; next != 0 && next <= opened[rows[len(rows)-1]]; progressed() {
+		view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryAccounts, Account: next, Limit: protocol.MaxOpenings})
+		if protocol.CodeOf(err) == protocol.NotAllowed {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, account := range view.Accounts.Accounts {
+			if row, found := rowOf[account.Account]; found && isReplaced(&account, m.Secret.RecoveryKey(row, account.Account)) {
+				void[row] = true
+			}
+		}
+		next = view.Accounts.Next
+	}
+	return nil
+}
+
+func isReplaced(account *protocol.AccountView, invited protocol.RecoveryKey) bool {
+	return account.Invited && account.Recovery != invited.Public()
 }
 
 type invitation int
 
 const (
 	stillOpen invitation = iota
-	used                 // or replaced
+	used
+	replaced // by a newer invitation
 	lapsed
 	lapsedOrUsed // the clerk may not read accounts, and so cannot tell
 )
 
-func (i invitation) isVoid() bool { return i == lapsed || i == lapsedOrUsed }
+func (i invitation) isVoid() bool { return i != stillOpen && i != used }
 
 // invitationState tries to read the account with its invitation. Nodes always refuse that, but in another way if it is still open.
 func invitationState(ctx context.Context, c *client.Client, key ed25519.PrivateKey, invited protocol.RecoveryKey) (invitation, error) {
@@ -63,6 +96,8 @@ func invitationState(ctx context.Context, c *client.Client, key ed25519.PrivateK
 		return lapsedOrUsed, nil
 	case protocol.CodeOf(err) == protocol.UnknownAccount, err == nil && (account.Vacant || account.Invited && account.Recovery == invited.Public()):
 		return lapsed, nil
+	case err == nil && isReplaced(account, invited):
+		return replaced, nil
 	}
 	return used, err
 }

@@ -142,6 +142,8 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 	switch q.Kind {
 	case protocol.QueryAccount:
 		view.Account, err = c.ledger.Account(q.Height, q.Account)
+	case protocol.QueryAccounts:
+		view.Accounts, err = c.ledger.Accounts(q)
 	case protocol.QueryBalances:
 		view.Balances, err = c.ledger.Balances(q)
 	case protocol.QueryOverview:
