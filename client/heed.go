@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -37,6 +38,15 @@ func (c *Client) heedOrders(ctx context.Context, x *exchange) {
 	if _, _, err := x.handOver(d.Report); err == nil { // or else the release goes with the next sync
 		_, _ = x.update(nil, nil, true)
 	}
+}
+
+// HeedCap cuts a grant that is above the cap in a view that was read between syncs, or nil.
+// It needs no network: the account has the credit back at the next sync.
+func HeedCap(d *device.Device, account *protocol.AccountView) (err error) {
+	if self, _ := DeviceIn(account, d.Identity().Device); self.CapPending() {
+		_, err = d.CutTo(self.Tip, self.Cap, protocol.Code(protocol.ForCap.String()))
+	}
+	return err
 }
 
 // mostToCarry returns how much of a device's escrow its cap, the account's limit and its closing allow, and which of them allows least.

@@ -100,7 +100,7 @@ func (x *exchange) lookForLoss(view *protocol.AccountView) error {
 // other safeguards than the device has a witness of, it fetches one too, since only an update will do.
 func (c *Client) KeepAccount(ctx context.Context, d *device.Device, view *protocol.AccountView) error {
 	roster := c.Roster()
-	if err := cmp.Or(d.Learn(roster), d.KeepAccount(view)); err != nil {
+	if err := cmp.Or(d.Learn(roster), d.KeepAccount(view), HeedCap(d, view)); err != nil {
 		return err
 	} else if wanted, err := device.FromTable(d, func(t *sales.Table) bool { return t.WantsWitness(view) }); !wanted {
 		return err

@@ -85,3 +85,24 @@ func TestTheCreditThatIsWithheldForAWaitingSpendCanMakeItGood(t *testing.T) {
 		t.Errorf("making it good is refused with %s", code)
 	}
 }
+
+func TestADeviceCutsItsGrantWhicheverReadShowsALowerCap(t *testing.T) {
+	for name, read := range map[string]func(*world){
+		"its balance": func(w *world) {
+			c, d := w.client(), w.phones["phone"].Device
+			require.NoError(t, c.KeepAccount(t.Context(), d, fixture.Must(c.ReaderOf(d).Account(t.Context(), w.accounts["ana"]))))
+			w.plays("phone pays q")
+		},
+		"a request": func(w *world) { w.plays("phone pays q online") },
+	} {
+		w := newWorld(t)
+		w.plays("open shop 0.00 till", "open ana 100.00 phone", "till requests 4.00 as q")
+		fixture.Must(w.client().Sync(t.Context(), w.phones["phone"].Device, 100_00))
+		w.order(protocol.Action{Kind: protocol.CapDevice, Account: w.accounts["ana"], Device: w.phones["phone"].Device.Identity().Device, Amount: 10_00})
+		read(w)
+		require.Equal(t, protocol.Amount(6_00), fixture.Must(w.phones["phone"].Device.Status()).Remaining, name)
+		w.plays("phone syncs")
+		require.Equal(t, []string{"4.00"}, w.balances("shop"), name)
+		require.Equal(t, protocol.Amount(6_00), w.live.Account(w.accounts["ana"]).Escrow, name)
+	}
+}

@@ -24,7 +24,7 @@ Nor can the ledger refuse a tampered phone that hands over such spends after the
 **What is shown.** `balance`, `status` and the lists still said "capped at 20.00 a day", or nothing at all. They, the console and the wallet now show such a cap as pending, with what the device can still pay.
 That needed no new field: a cap is pending exactly while the device's live escrow is above it. Tested by `TestCappedDeviceCarriesNoMore` and `TestLong_ALoweredLimitACapAndAClosingShowWhatIsStillOut`.
 
-**With signal.** The argument covers only a device that hears nothing. One that read its account without asking for a refill, as `serve` does for five minutes at a time, saw its cap and went on paying. It now syncs at once: see `TestADeviceThatOnlyReadsOfANewCapCutsItsGrant`.
+**With signal.** The argument covers only a device that hears nothing. One that read its account without asking for a refill, as `serve` does for five minutes at a time, saw its cap and went on paying. It now syncs at once: see `TestADeviceThatOnlyReadsOfANewCapCutsItsGrant`, and [2904](2904-a-device-read-its-cap-and-did-not-cut.md).
 A device that has signal but has not used it still pays. Asking before every payment would slow them all, and would stop no thief, who can turn the signal off. That was not built.
 
 **Read again** by a model that had not seen the argument. It holds while neither the phone nor its payee has heard of the cap. It does not cover a payee who has synced since: the nodes could tell tills of devices whose cap is pending, as they do of lost ones.
