@@ -121,12 +121,13 @@ func TestLong_DamageToTheFrozenShopsTableIsNeverSilent(t *testing.T) {
 }
 
 func TestTheSecondReleasesTableIsMissedThoughItHadOnlyBills(t *testing.T) {
-	f := copyFrozen(t, "../testdata/frozen/billed")
-	inFolder(f.dir).replace(0, nil)
-	for range 2 {
+	first, second := copyFrozen(t, "../testdata/frozen/billed"), copyFrozen(t, "../testdata/frozen/emptied")
+	inFolder(first.dir).replace(0, nil)
+	for _, f := range []*frozenTill{first, first, second, second} {
 		a, _ := f.open(math.MaxInt)
 		require.Equal(t, []device.Notice{{Kind: device.ListUnreadable}}, fixture.Must(a.Device.Notices()))
 		fixture.Must(a.Device.Pay(device.Bill{To: 2, Amount: 1}))
+		require.Equal(t, []string{folder.TableName, folder.TwinName}, fixture.Must(fs.Glob(os.DirFS(f.dir), "sales*")))
 	}
 }
 
@@ -252,4 +253,24 @@ func TestLong_OneSyncFetchesAllThatABillNeedsHoweverLongTheHistory(t *testing.T)
 	w.plays("open shop 100.00 till", "open ana 200.00 phone", "till bills 9.00 named hay as q", "phone pays q", "phone pays shop 0.01 times 10500", "phone syncs", "wait 1h")
 	require.Equal(t, "bill 9.00 of 9.00", w.plays("till syncs"))
 	require.False(t, fixture.Must(w.phones["till"].Unpaid("", 1)).Behind)
+}
+
+func TestABillThatWasMadeGoodUnderTheSecondReleaseHasOneEventWhereverItsUpgradeIsCutOff(t *testing.T) {
+	for writes := 0; ; writes++ {
+		f := copyFrozen(t, "../testdata/frozen/madegood")
+		a, home := f.open(writes)
+		_, _ = a.Device.Receipts()
+		for range 2 {
+			a, _ = f.open(math.MaxInt)
+			require.Equal(t, sales.IsConfirmed, fixture.Must(a.Issued("a")).State)
+			events := fixture.Must(a.Events(sales.Place{}, 99))
+			require.Len(t, events, 4)
+			require.JSONEq(t, string(f.Lists), string(fixture.Must(json.Marshal(events[:3]))))
+			require.Equal(t, "bill.confirmed", events[3].Type)
+			require.Equal(t, events[3:], fixture.Must(a.Events(fixture.Must(sales.ParsePlace(strings.TrimPrefix(events[2].ID, "evt_"))), 99)))
+		}
+		if home.writes >= 0 {
+			return
+		}
+	}
 }

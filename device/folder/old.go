@@ -50,6 +50,9 @@ func (s *Storage) DropOldLists() {
 // oldTableName is where the second format's table lies while the new one is made.
 const oldTableName = "sales.version2"
 
+// oldLockName is a file that the second release made with its table. It shows that there has been one.
+const oldLockName = TableName + ".lock"
+
 // A successor is a folder's store, as an ordered.Successor.
 type successor struct {
 	ordered.Twinned
@@ -82,7 +85,7 @@ func (s successor) OldTable() (ordered.Store, bool, error) {
 		return nil, false, err
 	}
 	rows, whole := readOldTable(file)
-	return rows, whole, nil
+	return rows, whole && (len(file) > 0 || !s.folder.has(oldLockName)), nil
 }
 
 func (s successor) SetOldTableAside() error {
@@ -106,10 +109,12 @@ func (s successor) SetOldTableAside() error {
 func (s successor) DropOldTable() error {
 	if !s.folder.has(oldTableName) {
 		return nil
+	} else if err := discard(s.folder.disk, oldLockName, false); err != nil {
+		return err
 	}
 	_, whole, err := s.OldTable()
 	if err != nil {
 		return err
 	}
-	return cmp.Or(discard(s.folder.disk, TableName+".lock", false), discard(s.folder.disk, oldTableName, !whole))
+	return discard(s.folder.disk, oldTableName, !whole)
 }

@@ -129,7 +129,10 @@ const setAside = ".damaged-"
 
 // discard deletes a file, if there is one, or keeps it under another name.
 func discard(d disk, name string, keep bool) (err error) {
-	if keep || d.Remove(name) != nil { // a folder may be in its place
+	if !keep {
+		err = d.Remove(name)
+	}
+	if keep || errors.Is(err, fs.ErrExist) { // a folder that is not empty may be in its place
 		err = d.Rename(name, fmt.Sprint(name, setAside, time.Now().UnixNano()))
 	}
 	if errors.Is(err, fs.ErrNotExist) {

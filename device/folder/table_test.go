@@ -310,3 +310,15 @@ func TestDamageToACommitThatOnlyOneCopyHasLosesNoEarlierRow(t *testing.T) {
 	}
 	require.EqualValues(t, 1, roundIn(t, tableOn(osDisk(dir))))
 }
+
+type stubbornDisk struct{ disk }
+
+func (stubbornDisk) Remove(string) error { return syscall.EIO }
+
+func TestAFileThatCannotBeDeletedIsNotCalledDamaged(t *testing.T) {
+	dir := osDisk(t.TempDir())
+	require.NoError(t, putRound(tableOn(dir), 1))
+	_ = ordered.Twin(newTableFiles(stubbornDisk{dir})).Erase()
+	require.NoError(t, ordered.Twin(newTableFiles(dir)).Erase())
+	require.Empty(t, fixture.Must(dir.Names()))
+}

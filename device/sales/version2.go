@@ -161,6 +161,8 @@ func (t *Table) leaveVersion2() {
 		} else if s.Has(MadeGood) && Judge(s, Standpoint{Roster: then}).Receipt.Progress == Refused && t.hasOtherTills() { // It stays refused, so no index changes.
 			s.Marks |= Contested
 			t.write(s.Key.appendTo([]byte{theRows}), s.walk)
+		} else if t.standIn(s) != nil { // That release left its bill unpaid, so the shop has yet to hear.
+			t.noteBill(s)
 		}
 	}
 }

@@ -8,9 +8,9 @@ Found by: a model that checked the device's storage against its promises.
 
 **Cause.** That release wrote nothing in its log when it made a bill, which was bug 2030.
 
-**What is fixed.** A device that has had the turn at typed payments must have had a table. If that is gone, the upgrade now gives the notice `unreadable`.
+**What is fixed.** A device that has had the turn at typed payments must have had a table. So must a folder with `sales.db.lock`, which that release made with the table. If the table is gone, the upgrade now gives the notice `unreadable`.
 
-**What is open.** If the table is put back past only bills, the files are just as they would be had those never been made, so no build can tell. Nor is a deleted table noticed on a device that has had no turn and has only made bills, since we found nothing in its log that proves a table.
+**What is open.** If the table is put back past only bills, the files are just as they would be had those never been made, so no build can tell. The same holds for a device that has had no turn and has only made bills, if it loses the lock file with the table, or is a wallet and loses all its pages. We found nothing in its log that proves a table.
 
 **Cost.** A device of that release which could never write its table gets the notice too.
 
