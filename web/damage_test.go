@@ -132,3 +132,17 @@ func TestLong_AWalletWhoseLogIsPutBackOrGoneSaysSoAndPaysNoMore(t *testing.T) {
 		require.Regexp(t, "(?s)cannot open.*receipts.*bills.*standing orders.*corrupt_log", p.inWallet(screen), harm)
 	}
 }
+
+func TestLong_AWalletThatLosesItsNotebooksHeadKeepsItsNicknamesAndPays(t *testing.T) {
+	t.Parallel()
+	p := newMillPhone(t, browsertest.Engines["Chromium"])
+	const rename = `async (call, account, name) => (await call("rename", { account, name }), JSON.stringify((await call("view", {})).names))`
+	require.Contains(t, p.inWallet(rename, frozenAna.String(), "Annie"), "Annie")
+	for _, name := range []string{"Rent", "The yard"} {
+		require.Equal(t, "done", p.inDatabase(`(rows) => (rows.heads = rows.heads.filter(([list]) => list === "device"))`))
+		names := p.inWallet(rename, frozenLandlord.String(), name)
+		require.Contains(t, names, "Annie")
+		require.Contains(t, names, name)
+	}
+	require.Regexp(t, `^\d+:\d+$`, p.inWallet(payAna, frozenAna.String()))
+}

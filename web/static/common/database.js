@@ -152,8 +152,13 @@ class List {
     this.#head = head;
   }
 
+  /** A list of one record can do without its head. The log cannot, since it may have lost later records too. */
   async #readHead(transaction) {
-    return (await result(transaction.objectStore("heads").get(this.#name))) ?? emptyHead;
+    const head = await result(transaction.objectStore("heads").get(this.#name));
+    if (head || this.#name === deviceLog) return head ?? emptyHead;
+    const keys = await result(transaction.objectStore("records").getAllKeys(this.#below(Infinity)));
+    const first = keys[0]?.[1];
+    return keys.length && keys.at(-1)[1] === first ? { first, next: first + 1 } : emptyHead;
   }
 
   async #encrypt(record, number) {
