@@ -138,8 +138,9 @@ const harmACopy = `async (harm) => {
 		page[20] ^= 1;
 		await done(how === "delete" ? pages.delete(number) : pages.put(page, number));
 	}
+	const old = await done(t.objectStore("pages").count(IDBKeyRange.bound(0, 2 ** 50, true, true)));
 	await done(t);
-	return inRange(Number(copy)).length ? inRange(0).length + " old pages" : "no such copy";
+	return inRange(Number(copy)).length ? old + " old pages" : "no such copy";
 }`
 
 func TestLong_FrozenWalletOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
