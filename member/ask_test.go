@@ -127,6 +127,7 @@ func confirmPastHalfTheBudget(t *testing.T) {
 		require.Zero(t, took)
 		require.Less(t, used.Load(), int64(budget*6/10))
 	}
+	require.Greater(t, used.Load(), int64(budget/2-5000), "it must not be slowed early") // the first syncs are not counted
 	for _, form := range []string{"requests", "bills"} {
 		took, sent := pay(form)
 		require.Equal(t, 4*time.Second, took)
