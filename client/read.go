@@ -227,6 +227,9 @@ func (r Reader) Account(ctx context.Context, account protocol.AccountID) (*proto
 	return field(ctx, r, &q, func(v *protocol.View) *protocol.AccountView { return v.Account })
 }
 
+// Rules returns the version of the rules, as of the reader's last answer.
+func (r Reader) Rules() int { return r.client.Roster().Committee().Rules }
+
 // Overview returns the whole ledger's totals. It is for stewards.
 func (r Reader) Overview(ctx context.Context) (*protocol.Overview, error) {
 	q := protocol.Query{Kind: protocol.QueryOverview}

@@ -68,30 +68,6 @@ func TestADeviceThatIsAddedAfterARequestWasPaidDoesNotPayItAgain(t *testing.T) {
 	}
 }
 
-func TestACheatsSaleThatIsMadeGoodPaysItsBillThoughTheShopHasTwoTills(t *testing.T) {
-	if knownbug.Shown(t, 2666, "the bill that was made good is refused") {
-		return
-	}
-	said := newWorld(t).plays("open patron 100.00 donor", "donor pays -1 50.00", "donor syncs", "open shop 0.00 till second", "open ben 0.00", "open ana 100.00 phone",
-		"till bills 10.00 named a as q", "phone copied as twin", "twin pays q as r", "till takes r", "phone pays ben 1.00", "phone syncs",
-		"till syncs", "make-good r", "till syncs", "till finds a")
-	if said != "confirmed 10.00" {
-		t.Errorf("the bill that was made good is %s", said)
-	}
-}
-
-func TestMakingGoodASaleBehindAGapPaysNoOtherTillsBill(t *testing.T) {
-	if knownbug.Shown(t, 2666, "the other till's bill is confirmed") {
-		return
-	}
-	said := newWorld(t).plays("open shop 0.00 till second", "open ben 0.00", "open ana 100.00", "add phone to ana", "backup", "phone syncs", "phone pays ben 1.00", "phone syncs",
-		"till bills 10.00 named a as q", "second bills 10.00 named b as q2", "phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes r2",
-		"restore", "add new to ana replacing phone", "till syncs", "make-good r from ana", "second syncs", "second syncs", "second finds b")
-	if strings.HasPrefix(said, "confirmed") {
-		t.Errorf("the other till's bill is %s", said)
-	}
-}
-
 func TestABillThatTheSecondReleasesTableHasLostIsNoticed(t *testing.T) {
 	if knownbug.Shown(t, 2664, "is gone, with no notice") {
 		return

@@ -12,12 +12,9 @@ import (
 )
 
 func TestAStaffTillDoesNotReadWagesThatAreMadeGood(t *testing.T) {
-	if knownbug.Shown(t, 2547, "the till reads the wages") {
-		return
-	}
 	w := newWorld(t)
 	w.plays("open ada 0.00 phone", "add till to ada receive-only", "open boss 100.00", "add office to boss", "backup", "office syncs",
-		"office pays ada 10.00 as wages", "phone takes wages", "restore", "add new to boss replacing office", "phone syncs", "make-good wages from boss")
+		"office pays ada 10.00 as wages", "phone takes wages", "restore", "add new to boss replacing office", "phone syncs", "make-good wages from boss off phone")
 	if w.plays("till syncs", "till lists") != "0" {
 		t.Error("the till reads the wages")
 	}

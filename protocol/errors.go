@@ -120,7 +120,7 @@ var verdicts = []struct {
 	{ReceiveOnly, "the device was added to take payments only, and never carries credit; pay from another"},
 	{NotClosed, "the account is not closed; close it first"},
 	{NoFunds, "the account that would pay does not have that much of its own; order less, or wait for more to come in"},
-	{NotOwed, "that is not owed: a write-off is at most the advance less the balance (`tallyline account write-off --help` says how to collect the rest), and a payment to another account is made good only once, if its device is barred or it waits; no more can be honoured than the device's payees are waiting for, and only from the first payment that still waits; nor less than is honoured already, which the stewards can take back by replacing the recovery key"},
+	{NotOwed, "that is not owed: a write-off is at most the advance less the balance (`tallyline account write-off --help` says how to collect the rest), and a payment to another account is made good only once, if its device is barred or it waits, and to an account with a till for staff only by the receipt number that an up-to-date device shows; no more can be honoured than the device's payees are waiting for, and only from the first payment that still waits; nor less than is honoured already, which the stewards can take back by replacing the recovery key"},
 	{InboxFull, "this steward's room in the inbox is full; pass the order around as a file, or wait until a day after earlier proposals have ended"},
 	{NotWaiting, "the proposal is no longer waiting: it has been carried out or refused, or has expired"},
 	{StewardsKey, "a key that is or was a steward's cannot be the clerk's; have the clerk make a new key and card"},

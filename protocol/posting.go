@@ -71,7 +71,8 @@ func (p *Posting) PeekLines() iter.Seq[Line] { return p.lines(true) }
 func (p *Posting) lines(peek bool) iter.Seq[Line] {
 	return func(yield func(Line) bool) {
 		if p.Run.Device == 0 {
-			yield(Line{Kind: p.Kind, From: p.Account, To: p.To, Amount: p.Amount, Ref: p.Ref, Time: p.Time.Std().Unix(), Height: p.Height, Confirmed: p.Time})
+			ref, more := p.note()
+			yield(Line{Kind: p.Kind, From: p.Account, To: p.To, Amount: p.Amount, Ref: ref, Extension: more, Time: p.Time.Std().Unix(), Height: p.Height, Confirmed: p.Time})
 			return
 		}
 		for seq, e := range p.Run.entries(peek) {

@@ -151,7 +151,7 @@ func TestLong_ASaleIsMadeGoodByTheNumberThatItsTillShows(t *testing.T) {
 		claimed, sale, err := protocol.ParseClaim(stall.Eval(`() => document.body.innerText.match(/Receipt number\n(.*)/)[1]`))
 		require.NoError(t, err)
 		require.Equal(t, spend, claimed)
-		require.Equal(t, fixture.Must(device.ParseReceipt(paid.Receipt)).Payment.Entry.ShortHash(), sale)
+		require.Equal(t, fixture.Must(device.ParseReceipt(paid.Receipt)).Payment.Entry.ShortHash().For(protocol.NotForStaff), sale)
 		c.Order(protocol.Action{Kind: protocol.MakeGood, To: stall.key.Account, Amount: 4_00, Spend: spend, Sale: sale, Displaced: true})
 
 		stall.openIn(language, "takings")

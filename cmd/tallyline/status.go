@@ -207,7 +207,7 @@ func (p payments) Text(w io.Writer) {
 			fmt.Fprintf(w, "Payment %s: %v.\n", spendName(r.SpendID), delay)
 		}
 		if r.Progress != device.Confirmed {
-			fmt.Fprintf(w, "If the stewards ask, the receipt number of %s for %s is %s.\n", spendName(r.SpendID), r.Amount, protocol.ClaimName(r.SpendID, r.ShortHash()))
+			fmt.Fprintf(w, "If the stewards ask, the receipt number of %s for %s is %s.\n", spendName(r.SpendID), r.Amount, r.Claim())
 		}
 	}
 	printPaidBills(w, p.Paid)

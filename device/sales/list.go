@@ -96,7 +96,7 @@ func (t *Table) describe(s *Sale, v Verdict) *Payment {
 		p.Doubt = DoubtOf(r.Why)
 	}
 	if r.Progress != Confirmed {
-		p.Waits, p.Claim = r.Waits, protocol.ClaimName(s.SpendID, s.ShortHash())
+		p.Waits, p.Claim = r.Waits, r.Claim()
 	}
 	return p
 }

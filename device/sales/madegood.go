@@ -5,7 +5,8 @@ import "ferrowmere.coop/tallyline/protocol"
 // The stewards can pay for a sale whose spend the ledger has not paid. That line of the statement counts
 // in the takings, in the sale's place. It names no bill, so the sale still stands for it there.
 //
-// The line has only the sale's number, which a cheat can have used at each of an account's tills. So where there are several,
+// From version 3 of the rules, the line names the very sale if the stewards gave its receipt number. Any other line has only
+// the sale's number, which a cheat can have used at each of an account's tills. So where there are several,
 // the sale is Contested, and stands as it did, until the ledger has its receipt and has not barred the payer.
 
 // wasMadeGood is the reason of such a sale.
@@ -18,9 +19,9 @@ func (t *Table) noteMadeGood(line *Sale) {
 	}
 	id, _ := protocol.ParseSpend(line.Ref)
 	for s := range t.under(spendKey(byNumber, id)...) {
-		if !t.judge(s).Listed {
+		if may, named := line.Extension.Claims(&s.Entry); may && !t.judge(s).Listed {
 			t.change(s, func() {
-				if t.hasOtherTills() && t.standIn(s) == nil { // a line that is fetched again changes nothing
+				if !named && t.hasOtherTills() && t.standIn(s) == nil { // a line that is fetched again changes nothing
 					s.Marks |= Contested
 				}
 				s.Marks, s.Line = s.Marks&^Listed|MadeGood, line.Line
@@ -29,6 +30,20 @@ func (t *Table) noteMadeGood(line *Sale) {
 		}
 	}
 }
+
+// audienceOf says who may read the line that would make a sale good. A till for staff must hear of any whose receipt it keeps.
+func (t *Table) audienceOf(s *Sale) protocol.Audience {
+	switch {
+	case t.Roster.Committee().Rules < 3:
+		return protocol.Unsaid
+	case protocol.AskedBy(s.Ref) != 0 && !s.isRefund(), t.Memo([]byte(droppedUnasked)) != nil:
+		return protocol.ForStaff
+	}
+	return protocol.NotForStaff
+}
+
+// Claim returns the receipt number, which the stewards need to make the payment good.
+func (r Received) Claim() string { return protocol.ClaimName(r.SpendID, r.sale) }
 
 func (t *Table) hasOtherTills() bool {
 	view := t.LastHeard().Account

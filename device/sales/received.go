@@ -31,6 +31,7 @@ type Received struct {
 	Name string `json:"name,omitzero"`
 
 	unproven bool
+	sale     protocol.ShortHash // for Claim; of the entry as it was signed, and not as it is spelt out for people
 }
 
 // causes finish the sentences of Doubt and Problem.
@@ -147,6 +148,7 @@ func (r Received) Delay() error {
 func (t *Table) received(s *Sale) Received {
 	v := t.judge(s)
 	r := Received{SpendID: s.SpendID, From: s.From, Entry: s.Entry, Progress: v.Receipt.Progress, Why: v.Receipt.Why, Name: s.Receipt.Name, unproven: v.Unproven}
+	r.sale = s.ShortHash().For(t.audienceOf(s))
 	if v.Open && r.Why != Stranded {
 		r.Waits, r.NeedsPayer = s.Answer.Waits, s.Has(Bare)
 	}

@@ -18,9 +18,12 @@ func (t *Table) isUnasked(s *Sale) bool {
 	return s.Kind == protocol.MovedBySpend && s.To == t.Account && NamedIn(&s.Entry) == 0
 }
 
+// droppedUnasked names the memo that every such till has, and no other device.
+const droppedUnasked = "dropped unasked"
+
 // dropUnasked removes, once, those that the till had fetched before. It keeps any whose receipt it was shown.
 func (t *Table) dropUnasked() {
-	done := append([]byte{theMemos}, "dropped unasked"...)
+	done := append([]byte{theMemos}, droppedUnasked...)
 	if t.store.Get(done) != nil {
 		return
 	}

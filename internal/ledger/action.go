@@ -163,7 +163,7 @@ func (l *Ledger) addOrReplace(a allowedAction) protocol.Result {
 		l.reportLost(old)
 	}
 	id := l.enrol(a.Account, a.Key, a.Name)
-	if l.editDevice(id).receiveOnly = a.ReceiveOnly; wasMain {
+	if l.setReceiveOnly(id, a.ReceiveOnly); wasMain {
 		l.editAccount(a.Account).main = id
 	}
 	return protocol.Result{Account: a.Account, Device: id}

@@ -144,7 +144,7 @@ func (m *metClaim) walk(c *codec.Codec) {
 func (d *device) walk(c *codec.Codec) {
 	hasPaid, capped := d.tip > 0, d.cap != protocol.MaxAmount
 	unusual := d.barredAt|d.waitingAt != 0 || d.honoured != 0 || d.owed != backing{} || d.earlier != deadlines{} || d.waitingRow != 0 || d.offence != 0 || d.turnEnds != 0
-	c.Flags(&hasPaid, &capped, &unusual, &d.lost, &d.receiveOnly, &d.resting)
+	c.Flags(&hasPaid, &capped, &unusual, &d.lost, &d.receiveOnly, &d.resting, &d.lateTill)
 	c.Fixed(d.key[:])
 	codec.Signed(c, &d.account)
 	codec.Signed(c, &d.older)

@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"fmt"
-
-	"ferrowmere.coop/tallyline/protocol"
-)
+import "ferrowmere.coop/tallyline/protocol"
 
 // This file closes accounts, and has the orders that spend the cooperative's money. None of them touches escrow.
 
@@ -109,8 +105,6 @@ func (l *Ledger) indexClaim(c metClaim) {
 	l.madeGood[c.Device][c.claim] = c
 }
 
-func (c claim) ref() string { return fmt.Sprintf("%d:%d", c.Device, c.Seq) }
-
 // makeGood has the cooperative, or the device's own account, pay a payee for a spend of a barred device, or one that waits.
 // Its own account can also pay for any spend of a lost device, since that may lie behind a gap for ever.
 //
@@ -134,12 +128,14 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.AlreadyConfirmed}
 	case met, a.To == d.account, c.Seq == 0, d.barredAt == 0 && (passed || unknown):
 		return protocol.Result{Code: protocol.NotOwed}
+	case l.Rules() >= 3 && a.Sale.Audience() == protocol.Unsaid && l.hasStaffTill(a.To): // which must hear of a sale, and must not hear of wages
+		return protocol.Result{Code: protocol.NotOwed}
 	case a.Amount > funds:
 		return protocol.Result{Code: protocol.NoFunds}
 	}
 	l.claims.add(metClaim{c, a.Amount, a.Sale, from})
 	l.indexClaim(metClaim{c, a.Amount, a.Sale, from})
-	l.transfer(protocol.Posting{Kind: protocol.MovedByMakingGood, Account: from, To: a.To, Amount: a.Amount, Ref: c.ref()})
+	l.transfer(protocol.Posting{Kind: protocol.MovedByMakingGood, Account: from, To: a.To, Amount: a.Amount, Ref: protocol.ClaimRef(a.Spend, a.Sale, l.Rules())})
 	return protocol.Result{}
 }
 
@@ -150,8 +146,17 @@ func (l *Ledger) recoup(run *protocol.Segment) {
 	barred := l.devices.at(run.Device).barredAt > 0
 	for seq, e := range run.All() {
 		c := l.madeGood[run.Device][claim{protocol.SpendID{Device: run.Device, Seq: seq}, e.To}]
-		if amount := min(c.amount, e.Amount); amount > 0 && (!barred || c.sale == protocol.ShortHash{} || c.sale == e.ShortHash()) {
-			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: e.To, To: c.from, Amount: amount, Ref: c.ref()})
+		if amount := min(c.amount, e.Amount); amount > 0 && (!barred || l.isFor(c, &e)) {
+			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: e.To, To: c.from, Amount: amount, Ref: protocol.ClaimRef(c.SpendID, c.sale, l.Rules())})
 		}
 	}
+}
+
+// isFor reports whether a claim may be to an entry that has its number.
+func (l *Ledger) isFor(c metClaim, e *protocol.Entry) bool {
+	sale := e.ShortHash()
+	if l.Rules() >= 3 {
+		sale = sale.For(c.sale.Audience())
+	}
+	return c.sale == protocol.ShortHash{} || c.sale == sale
 }

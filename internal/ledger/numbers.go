@@ -116,7 +116,8 @@ func (l *Ledger) regainDevice(a allowedAction) protocol.Result {
 	}
 	*l.editDevice(a.Device) = newDevice(a.Account, a.Key, *link)
 	l.nameDevice(a.Device, a.Name)
-	*link, l.editDevice(a.Device).receiveOnly = a.Device, a.ReceiveOnly
+	*link = a.Device
+	l.setReceiveOnly(a.Device, a.ReceiveOnly)
 	l.vacantDevices--
 	return protocol.Result{Account: a.Account, Device: a.Device}
 }

@@ -16,6 +16,7 @@ type Screen struct {
 	keys    []protocol.PublicKey // of the devices whose receipts are shown
 
 	staff     bool
+	lateTill  bool                // see isLateTill
 	askedOnly bool                // a payment is a sale only if it answers a request
 	siblings  []protocol.DeviceID // the account's other devices, if a till for staff asks
 }
@@ -24,6 +25,7 @@ type Screen struct {
 func (l *Ledger) ScreenFor(q *protocol.Query) Screen {
 	s := Screen{ledger: l.id, steward: l.present().IsSteward(q.Key)}
 	s.staff, s.askedOnly = !s.steward && l.isStaffTill(q.Account, q.Key), l.Rules() >= 3
+	s.lateTill = s.staff && l.isLateTill(q.Account, q.Key)
 	if len(q.Spends) == 0 || q.Account >= l.accounts.len {
 		return s
 	}

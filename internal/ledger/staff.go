@@ -25,17 +25,49 @@ func (l *Ledger) isStaffTill(account protocol.AccountID, key protocol.PublicKey)
 	return false
 }
 
+// setReceiveOnly is for a device that is being added.
+func (l *Ledger) setReceiveOnly(id protocol.DeviceID, receiveOnly bool) {
+	d := l.editDevice(id)
+	d.receiveOnly, d.lateTill = receiveOnly, receiveOnly && l.Rules() >= 3
+}
+
+func (l *Ledger) hasStaffTill(account protocol.AccountID) bool {
+	for _, d := range l.devicesOf(account) {
+		if d.receiveOnly && !d.lost {
+			return true
+		}
+	}
+	return false
+}
+
+// isLateTill reports whether a key is of a till for staff that was added under version 3 or later.
+func (l *Ledger) isLateTill(account protocol.AccountID, key protocol.PublicKey) bool {
+	for _, d := range l.devicesOf(account) {
+		if d.key == key {
+			return d.lateTill
+		}
+	}
+	return false
+}
+
 // isAboutSale reports whether a line of an account's statement is a sale, a refund that may be of one, or stands in for one.
 func (s Screen) isAboutSale(line *protocol.Line, account protocol.AccountID) bool {
 	switch line.Kind {
 	case protocol.MovedBySpend:
 		return line.From != line.To && isRefund(line) == (line.From == account) && (!s.askedOnly || isRefund(line) || protocol.AskedBy(line.Ref) != 0)
 	case protocol.MovedByMakingGood:
-		return line.To == account
+		return line.To == account && s.mayKnowOfClaim(line)
 	case protocol.MovedByRecouping:
-		return line.From == account
+		return line.From == account && s.mayKnowOfClaim(line)
 	}
 	return false
+}
+
+// mayKnowOfClaim is for a line that makes a spend good or recoups it. From version 3, a claim must say whom it is for while the account
+// has a till for staff. So one that does not is no later till's sale, and an earlier till could read it before the rules changed.
+func (s Screen) mayKnowOfClaim(line *protocol.Line) bool {
+	audience := line.Extension.Audience()
+	return audience == protocol.ForStaff || audience == protocol.Unsaid && !s.lateTill
 }
 
 func isRefund(line *protocol.Line) bool { return line.Refund != protocol.SpendID{} }

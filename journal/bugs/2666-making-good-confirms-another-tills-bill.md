@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: a model that tested the core.
 
@@ -6,15 +6,16 @@ Found by: a model that tested the core.
 
 **How it showed.** A cheat used one number at two tills of a shop, for 40.00 and 30.00. The stewards made good the 40.00, and both bills became `confirmed`.
 
-**Cause.** The statement's line has only the number, and each till took it for its own sale.
+**Cause.** The statement's line had only the number, and each till took it for its own sale.
 
-**Fix.** If the account has other devices, such a line counts for a sale only once the till has handed its receipt in and has found the payer not barred. A payer who used the number twice is barred by then, unless the receipts lie behind a gap.
+**What failed.** At first, a till with others beside it counted such a line only once it had found the payer not barred. That left a cheated seller's bill unpaid though it was made good, and behind a gap nobody is barred, so both bills were still confirmed.
 Comparing the amounts would not do, since a cheat can pay the same amount twice, and the stewards can make good a part.
 
-**What is open.** In an account with several devices, a barred payer's sale stays refused or waiting although it was made good, and the seller must cancel its bill. While it waits, the takings count it as waiting, beside the money that made it good.
-Behind a gap, the ledger never compares the two receipts, so nobody is barred and both bills are still confirmed. That takes a copied device, two tills and a lost earlier payment. Doubting every sale behind a gap would leave honest payers' bills open after each accepted loss.
+**Fix.** Under version 3, the line has the start of the hash that is in the receipt number, and a till counts it only for that sale. The hash is in the line's extension, so earlier releases and scripts still find the number in its reference.
+The command and the console ask for the whole receipt number if the payee has had several devices.
 
-No till can tell these cases apart, since two tills with equal sales read just the same. The line must name the very sale, which takes a change of the rules, and stewards who give the long receipt number. That was not tried.
+**Cost.** A script that gives only `DEVICE:SEQ` for such a payee gets `not_owed`, and the changelog has the step. The hash is cut shorter if that number has over 14 characters.
+A line that was ordered under earlier rules, or by an earlier release with only the number, names no sale. Nothing can tell which was meant, so tills treat it as in the first attempt.
 
-**Tests.** "Making good one till's sale pays no other till's bill under that number" and "An honest payer's sale that is made good pays its bill, though the shop has two tills", in `member/testdata/losses.txt`, which `TestTranscripts` plays.
-`TestACheatsSaleThatIsMadeGoodPaysItsBillThoughTheShopHasTwoTills` and `TestMakingGoodASaleBehindAGapPaysNoOtherTillsBill`, in `member`, are expected to fail.
+**Tests.** `TestACheatsSaleThatIsMadeGoodPaysItsBillThoughTheShopHasTwoTills`, `TestMakingGoodASaleBehindAGapPaysNoOtherTillsBill` and `TestTheReceiptNumberThatATillPrintsNamesItsSaleAndIsNeededForSeveralTills`.
+Two stories in `member/testdata/losses.txt`, which `TestTranscripts` plays, have lines that name no sale.

@@ -2,6 +2,7 @@ package steward
 
 import (
 	"context"
+	"slices"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
@@ -24,6 +25,26 @@ func CheckClaim(ctx context.Context, reader client.Reader, action *protocol.Acti
 			"give the whole receipt number, which the payee's till shows with the payment", spend.Device, spend.Device, spend.Seq)
 	}
 	action.Displaced = spend.Confirmed
+	return checkNamed(ctx, reader, action)
+}
+
+// checkNamed refuses an order whose line the payee's tills could not tell from one for another sale, or for wages.
+func checkNamed(ctx context.Context, reader client.Reader, action *protocol.Action) error {
+	if reader.Rules() < 3 || action.Sale.Audience() != protocol.Unsaid {
+		return nil
+	}
+	payee, err := reader.Account(ctx, action.To)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(payee.Devices, func(d protocol.DeviceView) bool { return d.ReceiveOnly && !d.Lost }) {
+		return protocol.Errorf(protocol.NotOwed, "account %s has a till for staff, and only a new receipt number says whether that may know of payment %d:%d; "+
+			"have the payee update and sync the device that has the receipt, and give the whole receipt number that it then shows", action.To, action.Spend.Device, action.Spend.Seq)
+	}
+	if len(payee.Devices) > 1 && action.Sale == (protocol.ShortHash{}) {
+		return protocol.Errorf(protocol.NotOwed, "account %s has had several devices, and each may have a sale numbered %d:%d; "+
+			"give the whole receipt number, which the payee's till shows with the payment", action.To, action.Spend.Device, action.Spend.Seq)
+	}
 	return nil
 }
 

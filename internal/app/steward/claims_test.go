@@ -17,12 +17,15 @@ import (
 func TestOnlyTheSaleThatWasMadeGoodIsRecouped(t *testing.T) {
 	first := protocol.Entry{Amount: 20_00, Time: 1}
 	for name, c := range map[string]struct {
-		claimed protocol.Entry
-		want    protocol.Amount
+		claimed  protocol.Entry
+		audience protocol.Audience
+		want     protocol.Amount
 	}{
-		"a larger one":   {protocol.Entry{Amount: 70_00, Time: 1}, 90_00},
-		"an equal one":   {protocol.Entry{Amount: 20_00, Time: 2}, 40_00},
-		"that very sale": {first, 20_00},
+		"a larger one":                    {protocol.Entry{Amount: 70_00, Time: 1}, protocol.Unsaid, 90_00},
+		"an equal one":                    {protocol.Entry{Amount: 20_00, Time: 2}, protocol.Unsaid, 40_00},
+		"that very sale":                  {first, protocol.Unsaid, 20_00},
+		"an equal one, by a new number":   {protocol.Entry{Amount: 20_00, Time: 2}, protocol.ForStaff, 40_00},
+		"that very sale, by a new number": {first, protocol.NotForStaff, 20_00},
 	} {
 		t.Run(name, func(t *testing.T) {
 			committee, key := ledgertest.New(t), ledgertest.NewKey()
@@ -42,7 +45,7 @@ func TestOnlyTheSaleThatWasMadeGoodIsRecouped(t *testing.T) {
 			action := protocol.Action{Kind: protocol.MakeGood, To: shop, Amount: c.claimed.Amount, Spend: protocol.SpendID{Device: phone.Device, Seq: 2}}
 			require.ErrorContains(t, steward.CheckClaim(t.Context(), reader, &action), "receipt number")
 
-			claim := protocol.ClaimName(action.Spend, clone.Entries[1].ShortHash())
+			claim := protocol.ClaimName(action.Spend, clone.Entries[1].ShortHash().For(c.audience))
 			_, _, err := protocol.ParseClaim(claim[:len(claim)-1])
 			fixture.WantCode(t, err, protocol.Malformed)
 			action.Spend, action.Sale, err = protocol.ParseClaim(claim)

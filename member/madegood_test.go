@@ -1,0 +1,55 @@
+package member_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestACheatsSaleThatIsMadeGoodPaysItsBillThoughTheShopHasTwoTills(t *testing.T) {
+	said := newWorld(t).plays("open patron 100.00 donor", "donor pays -1 50.00", "donor syncs", "open shop 0.00 till second", "open ben 0.00", "open ana 100.00 phone",
+		"till bills 10.00 named a as q", "phone copied as twin", "twin pays q as r", "till takes r", "phone pays ben 1.00", "phone syncs",
+		"till syncs", "make-good r off till", "till syncs", "till finds a")
+	if said != "confirmed 10.00" {
+		t.Errorf("the bill that was made good is %s", said)
+	}
+}
+
+func TestMakingGoodASaleBehindAGapPaysNoOtherTillsBill(t *testing.T) {
+	said := newWorld(t).plays("open shop 0.00 till second", "open ben 0.00", "open ana 100.00", "add phone to ana", "backup", "phone syncs", "phone pays ben 1.00", "phone syncs",
+		"till bills 10.00 named a as q", "second bills 10.00 named b as q2", "phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes r2",
+		"restore", "add new to ana replacing phone", "till syncs", "make-good r from ana off till", "second syncs", "second syncs", "second finds b")
+	if strings.HasPrefix(said, "confirmed") {
+		t.Errorf("the other till's bill is %s", said)
+	}
+}
+
+func unpaidWages(t *testing.T, before ...string) *world {
+	w := newWorld(t)
+	w.plays(append([]string{"open ada 0.00 phone"}, before...)...)
+	w.plays("open boss 100.00", "add office to boss", "backup", "office syncs",
+		"office pays ada 10.00 as wages", "phone takes wages", "restore", "add new to boss replacing office", "phone syncs")
+	return w
+}
+
+func TestAClaimMustSayWhetherATillForStaffMayReadIt(t *testing.T) {
+	w := unpaidWages(t, "add till to ada receive-only")
+	wages := w.receipts["wages"].Payment
+	for _, sale := range []protocol.ShortHash{{}, wages.Entry.ShortHash()} {
+		charge := protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["boss"], To: w.accounts["ada"], Amount: 10_00, Spend: wages.ID(), Sale: sale}
+		require.Equal(t, protocol.NotOwed, w.live.Try(charge).Code)
+	}
+	require.Equal(t, "10.00", w.plays("make-good wages from boss off phone", "balance ada"))
+}
+
+func TestATillThatIsAddedLaterDoesNotReadWagesThatWereMadeGood(t *testing.T) {
+	require.Equal(t, "0", unpaidWages(t).plays("make-good wages from boss", "add till to ada receive-only", "till syncs", "till lists"))
+}
+
+func TestATillForStaffHearsThatATypedReceiptWhichItKeepsIsMadeGood(t *testing.T) {
+	w := unpaidWages(t, "add till to ada receive-only")
+	require.Equal(t, "2", w.plays("till takes wages", "till syncs", "make-good wages from boss off till", "till syncs", "till lists"))
+}
