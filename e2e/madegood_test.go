@@ -16,18 +16,18 @@ import (
 // The note is a long one, which `payments` spells out, so the entry that it prints is not the one that was signed.
 func TestTheReceiptNumberThatATillPrintsNamesItsSaleAndIsNeededForSeveralTills(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
-	ada, shop, other := w.member("ada", "100.00", "phone"), w.member("shop", "0", "till", "second"), w.member("other", "0", "stall")
+	w.member("ada", "100.00", "phone")
+	shop := w.member("shop", "0", "till", "second")
 	w.image("phone", "one")
-	w.do("pay --device phone %s 1.00", other)
+	w.do("pay --device phone %s 5.00", protocol.Reserve) // which gives the cooperative its funds
 	w.do("sync --device phone")
 	receipt := w.do("pay --device one %s 3.00 --ref thirty-seven-letters-of-eggs-and-milk", shop).Receipt
 	sale := w.do("receive --device till %s", receipt)
 	w.do("sync --device till --hand-in")
-	w.do("account limit STEWARD %s 500.00", ada)
 
-	w.says(w.refused("not_owed", "cooperative make-good STEWARD --from %s %s 3.00 %d:%d", ada, shop, sale.Device, sale.Seq).Message, "whole receipt number")
+	w.says(w.refused("not_owed", "cooperative make-good STEWARD %s 3.00 %d:%d", shop, sale.Device, sale.Seq).Message, "whole receipt number")
 	number := regexp.MustCompile(fmt.Sprintf(`%d:%d:\w+`, sale.Device, sale.Seq)).FindString(w.text("payments --device till"))
-	w.do("cooperative make-good STEWARD --from %s %s 3.00 %s", ada, shop, number)
+	w.do("cooperative make-good STEWARD %s 3.00 %s", shop, number)
 	signed := fixture.Must(device.ParseReceipt(receipt)).Payment
 	require.Equal(t, protocol.ClaimName(signed.ID(), signed.Entry.ShortHash().For(protocol.NotForStaff)), number)
 	w.do("sync --device till")

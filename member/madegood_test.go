@@ -53,3 +53,15 @@ func TestATillForStaffHearsThatATypedReceiptWhichItKeepsIsMadeGood(t *testing.T)
 	w := unpaidWages(t, "add till to ada receive-only")
 	require.Equal(t, "2", w.plays("till takes wages", "till syncs", "make-good wages from boss off till", "till syncs", "till lists"))
 }
+
+func TestASaleThatWasMadeGoodBehindAGapIsRecoupedOnlyFromItself(t *testing.T) {
+	for confirmed, want := range map[string]string{"r2": "20.00", "r": "10.00"} {
+		w := newWorld(t)
+		w.plays("open shop 0.00 till second", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 100.00 office", "backup",
+			"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till bills 10.00 named a as q", "second bills 10.00 named b as q2",
+			"phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes "+confirmed, "restore", "till syncs",
+			"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till", "till syncs", "stall syncs")
+		require.Contains(t, w.plays("second syncs"), "confirmed 10.00")
+		require.Equal(t, want, w.plays("balance shop"), confirmed)
+	}
+}
