@@ -61,7 +61,7 @@ func TestASaleThatWasMadeGoodBehindAGapIsRecoupedOnlyFromItself(t *testing.T) {
 			"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till bills 10.00 named a as q", "second bills 10.00 named b as q2",
 			"phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes "+confirmed, "restore", "till syncs",
 			"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till", "till syncs", "stall syncs")
-		require.Contains(t, w.plays("second syncs"), "confirmed 10.00")
-		require.Equal(t, want, w.plays("balance shop"), confirmed)
+		require.Equal(t, want, w.plays("second syncs", "balance shop"), confirmed)
+		require.EqualValues(t, 2, w.live.Account(w.accounts["ana"]).Devices[0].Tip, confirmed)
 	}
 }
