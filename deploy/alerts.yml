@@ -17,7 +17,9 @@ groups:
 
       # These look back over a range, so that a restart of the node or of Prometheus clears none of them.
       - alert: NodeBehind
-        expr: max_over_time(tallyline_ready[5m]) == 0 and max_over_time(tallyline_ready[1h] offset 5m) >= 0
+        expr: >-
+          max_over_time(tallyline_ready[5m]) == 0 and max_over_time(tallyline_ready[1h] offset 5m) >= 0
+          unless max_over_time(tallyline_outside_committee[5m]) == 1
         labels: {severity: warn}
         annotations:
           summary: The node is behind the committee, or is not voting, and so counts against f.

@@ -29,6 +29,22 @@ tests:
             exp_annotations:
               summary: The node keeps stopping and being started again. Its log says why.
 
+  - name: a node is behind only while it has a seat
+    interval: 1m
+    input_series:
+      - {series: 'tallyline_ready', values: '0x40'}
+      - {series: 'tallyline_outside_committee', values: '1x10 0x10 1x18'}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: NodeBehind, exp_alerts: []}
+      - {eval_time: 13m, alertname: NodeBehind, exp_alerts: []}
+      - eval_time: 17m
+        alertname: NodeBehind
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: The node is behind the committee, or is not voting, and so counts against f.
+      - {eval_time: 35m, alertname: NodeBehind, exp_alerts: []}
+
   - name: catching up is an alarm only if it lasts, and is no lost quorum
     interval: 1m
     input_series:

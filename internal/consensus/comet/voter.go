@@ -47,6 +47,7 @@ import (
 type Voter struct {
 	Config
 	genesis   state.State
+	began     time.Time
 	first     int64 // the height in flight when it began
 	consensus *cmtconsensus.State
 	reactor   *cmtconsensus.Reactor
@@ -111,7 +112,7 @@ func (l timedLog) SaveVote(record []byte) error {
 // assemble puts CometBFT's parts together, leaving out its mempool, databases, evidence and RPC. It
 // returns the votes from before a restart that CometBFT must be given once it has started.
 func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto.PubKey) (recalled []*types.Vote) {
-	v.first, v.ahead = v.decided()+1, map[peer.ID]wake.Signal{}
+	v.began, v.first, v.ahead = time.Now(), v.decided()+1, map[peer.ID]wake.Signal{}
 	for _, id := range v.peers() {
 		v.ahead[id] = wake.NewSignal()
 	}
@@ -216,10 +217,17 @@ func (v *Voter) peers() []peer.ID { return v.Chain.PeersOf(v.Mesh.Self()) }
 // recentHeights is how many blocks may be decided without a node's vote before it no longer counts as voting.
 const recentHeights = 32
 
+// An idle committee takes minutes to decide that many. So a peer is also silent
+// once it has missed quietHeights, if it has sent no vote for quietFor.
+const quietHeights, quietFor = 4, 45 * time.Second
+
 // Activity reports whether this node has voted at a recent height in this run, and which peers have sent it no such vote.
 func (v *Voter) Activity() (voting bool, silent []peer.ID) {
 	recent := max(v.decided()-recentHeights, 0)
-	silent = slices.DeleteFunc(v.peers(), func(id peer.ID) bool { return max(v.Witness.LatestVote(id).GetHeight(), v.first) > recent })
+	silent = slices.DeleteFunc(v.peers(), func(id peer.ID) bool {
+		last, quiet := max(v.Witness.LatestVote(id).GetHeight(), v.first), min(v.Witness.sinceLatestVote(id), time.Since(v.began))
+		return last > recent && (last > v.decided()-quietHeights || quiet < quietFor)
+	})
 	return v.votedAt.Load() > recent, silent
 }
 

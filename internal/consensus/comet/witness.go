@@ -3,6 +3,7 @@ package comet
 import (
 	"errors"
 	"sync"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/state"
@@ -22,6 +23,7 @@ type Witness struct {
 
 	mu     sync.Mutex
 	latest map[peer.ID]*cmtproto.Vote
+	cameAt map[peer.ID]time.Time // when each of those was noted
 }
 
 // ErrOtherChain means that a block log holds the blocks of another chain.
@@ -33,7 +35,7 @@ func NewWitness(c Chain, self peer.ID, log *blocklog.Log) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{genesis: genesis, epoch: c.Epoch, self: self, log: log, latest: map[peer.ID]*cmtproto.Vote{}}
+	w := &Witness{genesis: genesis, epoch: c.Epoch, self: self, log: log, latest: map[peer.ID]*cmtproto.Vote{}, cameAt: map[peer.ID]time.Time{}}
 	if last := latestDecision(log); last != nil && last.block.ChainID != genesis.ChainID {
 		return nil, ErrOtherChain
 	} else if last != nil {
@@ -70,7 +72,7 @@ func (w *Witness) note(from peer.ID, vote *cmtproto.Vote) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if last := w.latest[from]; last == nil || positionOf(0, vote).Compare(positionOf(0, last)) > 0 {
-		w.latest[from] = vote
+		w.latest[from], w.cameAt[from] = vote, time.Now()
 	}
 }
 
@@ -97,6 +99,13 @@ func (w *Witness) against(at turn) (peers int) {
 		}
 	}
 	return peers
+}
+
+// sinceLatestVote is how long ago the node's latest vote came.
+func (w *Witness) sinceLatestVote(id peer.ID) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.cameAt[id])
 }
 
 // LatestVote returns nil if no vote of the node has been seen.

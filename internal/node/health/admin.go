@@ -66,6 +66,7 @@ func (m *Monitor) addGauges() {
 		state := m.Health().State
 		return oneIf(state == api.NoQuorum || state == api.Recovering || state == api.RolledBack)
 	})
+	gauge("outside_committee", "1 if the node has retired, or has yet to be given a seat.", func() float64 { return oneIf(m.Members.Outside()) })
 	gauge("rolled_back", "1 if the node has stopped on proof that confirmed blocks were lost.", func() float64 { return oneIf(m.Recovery.RolledBack() != nil) })
 	gauge("clock_skew_seconds", "How far this machine's clock is ahead of the median of the committee's.", func() float64 { return m.Health().ClockSkew.Std().Seconds() })
 	gauge("ledger_time_seconds", "The last block's time, since 1970.", func() (seconds float64) {
@@ -114,7 +115,7 @@ func (peerGauges) Describe(chan<- *prometheus.Desc) {}
 
 func (g peerGauges) Collect(to chan<- prometheus.Metric) {
 	health, reached := g.health(), g.members.PeersWho(g.mesh.Reaches)
-	all := g.members.PeersWho(func(peer.ID) bool { return health.State != api.Retired })
+	all := g.members.PeersWho(func(peer.ID) bool { return !g.members.Outside() })
 	slices.Sort(all)
 	for _, name := range slices.Compact(all) {
 		for gauge, named := range map[*prometheus.Desc][]string{peerUp: reached, peerSilent: health.Silent, peerLying: health.Liars} {

@@ -110,7 +110,7 @@ func (m *Monitor) Health() api.Health {
 		health.State = api.RolledBack
 	} else if health.Frozen != nil {
 		health.State = api.Recovering
-	} else if m.lacksQuorum(len(health.Unreachable)) {
+	} else if !m.Members.Outside() && m.lacksQuorum(len(health.Unreachable)) {
 		health.State = api.NoQuorum
 	}
 	return health

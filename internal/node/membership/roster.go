@@ -205,6 +205,10 @@ func (m *Membership) dialled(address string) string {
 // Seated reports whether the node is in the newest committee.
 func (m *Membership) Seated() bool { return m.Roster().Committee().Index(m.key) >= 0 }
 
+// Outside reports whether the node has retired, or has yet to be given a seat. One that was emptied
+// may have forgotten the handover that seated it, but it remembers its peers.
+func (m *Membership) Outside() bool { return m.Retired() || !m.Seated() && m.former.Load() == nil }
+
 // Retired reports whether the node was in an earlier committee and is not in the newest.
 func (m *Membership) Retired() bool {
 	roster := m.Roster()
