@@ -93,8 +93,10 @@ func Create(storage Home, config Config, id Identity) (*Device, error) {
 	start := position{Head: protocol.HashOf(append([]byte("tallyline/1/first-head"), id.Key...))}
 	d.log, d.roster = log{base: start, end: start}, d.roster.FollowText(config.Handovers)
 	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device, Want: Automatic}
-	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), StampOf(d.storage)
-	if err := d.compact(); err != nil {
+	d.Clock.Wall, d.Clock.Up = protocol.TimeOf(d.config.Now()), d.config.Uptime()
+	if d.Stamp, err = StampOf(storage); err != nil {
+		return nil, err
+	} else if err := d.compact(); err != nil {
 		return nil, err
 	}
 	return d, nil
@@ -177,19 +179,26 @@ func (d *Device) reload(records [][]byte) {
 	if s, d.unreadable = load(d.config.Roster, records); d.unreadable != nil {
 		return
 	}
+	var stamp int64
+	if stamp, d.unreadable = StampOf(d.storage); d.unreadable != nil {
+		return
+	}
 	_ = s.follow(s.roster.FollowText(d.config.Handovers).HandoversSince(s.roster.Epoch())) // They have verified.
 	d.state = s
-	if stamp := StampOf(d.storage); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
+	if stamp != 0 && stamp != d.Stamp && d.Device != 0 {
 		_ = d.stop(copied)
 	}
 }
 
-// StampOf returns 0 for a storage that is not Stamped.
-func StampOf(storage Storage) int64 {
-	if s, ok := storage.(Stamped); ok {
+// StampOf returns 0 for a storage that has no stamp.
+func StampOf(storage Storage) (int64, error) {
+	switch s := storage.(type) {
+	case StampReader:
 		return s.Stamp()
+	case Stamped:
+		return s.Stamp(), nil
 	}
-	return 0
+	return 0, nil
 }
 
 // get is do for an operation with a result, which is withheld unless all is saved.
@@ -240,8 +249,12 @@ func (d *Device) Enrolled(account protocol.AccountID, id protocol.DeviceID, orig
 			return protocol.Errorf(protocol.AlreadyEnrolled, "this is already device %d of account %s", d.Device, d.Account)
 		}
 		if d.Device == 0 {
-			d.Stamp = StampOf(d.storage) // moving it was harmless until now, since it had signed nothing
-			d.Origin = origin
+			stamp, err := StampOf(d.storage) // moving it was harmless until now, since it had signed nothing
+			if err != nil {
+				d.unwritable = err
+				return err
+			}
+			d.Stamp, d.Origin = stamp, origin
 		}
 		d.Account, d.Device = account, id
 		d.noteCore()

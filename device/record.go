@@ -168,14 +168,17 @@ func (d *Device) store(write func(record []byte) error, record []byte) error {
 // That must see to it that the device can then use the old storage no more.
 func (d *Device) Leave(to Storage, move func(record []byte) error) error {
 	return d.do(func() error {
-		if err := d.edit(func(*sales.Table) {}); err != nil { // which upgrades it
+		stamp, err := StampOf(to)
+		if err != nil {
+			return fmt.Errorf("nothing was moved: %w", err)
+		} else if err := d.edit(func(*sales.Table) {}); err != nil { // which upgrades it
 			return err
 		}
 		d.noteReach()
 		_ = d.flush()                                          // It may be leaving a full disk.
 		d.unwritable = errors.New("the device is being moved") // or a last note could bring its old log back
 		moved := d.state
-		moved.Stamp = StampOf(to)
+		moved.Stamp = stamp
 		return move(moved.whole())
 	})
 }

@@ -35,6 +35,12 @@ type Stamped interface {
 	Stamp() int64
 }
 
+// A StampReader is a Stamped Storage whose stamp may fail to be read. The operation then fails, and writes nothing.
+type StampReader interface {
+	// Stamp is as in Stamped. After a failure, the next Lock reports the list as changed.
+	Stamp() (int64, error)
+}
+
 // A Home is all that a device stores.
 type Home interface {
 	Storage

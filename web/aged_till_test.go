@@ -65,7 +65,7 @@ func ageTill(b testing.TB, days int) *agedTill {
 	_, _, err := t.folder.Lock()
 	require.NoError(b, err)
 	require.NoError(b, t.folder.Replace([]byte{0}))
-	home := tillHome{t.db.open("device"), t.db.rows(), t.folder.Stamp()}
+	home := tillHome{t.db.open("device"), t.db.rows(), fixture.Must(t.folder.Stamp())}
 	t.folder.Unlock()
 	id := device.Identity{Key: ledgertest.NewKey()}
 	id.Account, id.Device = t.ledger.Open(1000_00, id.Key, ledgertest.NewKey(), ledgertest.NewKey(), ledgertest.NewKey(), ledgertest.NewKey())

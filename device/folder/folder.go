@@ -48,8 +48,6 @@ type Storage struct {
 	dir   string
 	store ordered.Store
 	seen  marker // as this handle left it; zero if unknown
-
-	unstamped error // why the stamp could not be read in this turn
 }
 
 type locker interface {
@@ -89,7 +87,6 @@ func (s *Storage) Lock() ([][]byte, bool, error) {
 	if err := s.lock.Lock(); err != nil {
 		return nil, false, fmt.Errorf("locking the device's folder: %w", err)
 	}
-	s.unstamped = nil
 	records, changed, err := s.load()
 	if err != nil {
 		s.seen = marker{}
@@ -163,7 +160,7 @@ func (s *Storage) leftovers() error {
 func (s *Storage) Append(record []byte) error {
 	if s.seen == (marker{}) { // there is no log yet, or a write has failed
 		if names, err := s.disk.Names(); err != nil || slices.Contains(names, logName) {
-			return cmp.Or(s.unstamped, err, errors.New("the device's log must be read again before it is written"))
+			return cmp.Or(err, errors.New("the device's log must be read again before it is written"))
 		}
 		return s.Replace(record)
 	}
@@ -192,9 +189,6 @@ func (s *Storage) Append(record []byte) error {
 
 // Replace implements device.Storage.
 func (s *Storage) Replace(record []byte) error {
-	if s.unstamped != nil {
-		return s.unstamped
-	}
 	log, next := encodeLog(record, s.seen)
 	s.seen = marker{}
 

@@ -73,13 +73,10 @@ func (s *Storage) copyTo(fresh *Storage, config device.Config, files []string) e
 	} else if err := keyfile.MakeFolder(fresh.dir); err != nil {
 		return err
 	}
-	if err := fresh.put(stampName, strings.NewReader(stampText)); err != nil { // Stamp would make it, but cannot fail.
+	if err := fresh.put(stampName, strings.NewReader(stampText)); err != nil { // A move that failed may have left it empty.
 		return s.notMoved(err)
 	}
 	return d.Leave(fresh, func(record []byte) error {
-		if fresh.unstamped != nil {
-			return s.notMoved(fresh.unstamped)
-		}
 		log, _ := encodeLog(record, marker{})
 		err := fresh.put(movedName, bytes.NewReader(log))
 		if err != nil {

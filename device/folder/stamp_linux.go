@@ -12,17 +12,17 @@ import (
 )
 
 // The stamp has a file of its own, which is not empty, since people and cleaners delete empty files and locks.
-// Stamp implements device.Stamped, with the time at which a file was made. No copy has the same, and
+// Stamp implements device.StampReader, with the time at which a file was made. No copy has the same, and
 // neither a change of owner or mode nor a move within the file system alters it.
 // A backup that is written over the folder leaves that time as it is, so it gets a stamp that no file has.
 // That lasts at least until the next write, in which the device records that it is a copy.
-// If the disk fails to say, nothing more is written to the log in this turn, and the next begins afresh.
-func (s *Storage) Stamp() int64 {
+func (s *Storage) Stamp() (int64, error) {
 	stamp, err := s.readStamp()
 	if err != nil {
-		s.seen, s.unstamped = marker{}, fmt.Errorf("checking that %s is not a copy: %w", s.dir, err)
+		s.seen = marker{}
+		return 0, fmt.Errorf("the disk failed to tell whether %s is a copy; check the disk, and try again: %w", s.dir, err)
 	}
-	return stamp
+	return stamp, nil
 }
 
 func (s *Storage) readStamp() (int64, error) {

@@ -145,9 +145,61 @@ func TestAStampThatCannotBeReadLetsNoCopyPayAndStopsNoOriginal(t *testing.T) {
 		}
 		s := disk.open()
 		s.disk = &unlistedOnce{disk: disk}
-		_, err := fixture.Must(device.Open(s, m.config)).Pay(bill)
+		_, err := device.Open(s, m.config)
+		require.ErrorIs(t, err, syscall.EIO)
+		_, err = fixture.Must(device.Open(s, m.config)).Pay(bill)
 		require.Equal(t, want, protocol.CodeOf(err))
 	}
+}
+
+// unlisted never lists its names.
+type unlisted struct{ disk }
+
+func (unlisted) Names() ([]string, error) { return nil, syscall.EIO }
+
+func TestACopyWhoseStampCannotBeReadIsNotMadeAnOriginalByAMove(t *testing.T) {
+	original, copied, to := t.TempDir(), t.TempDir(), t.TempDir()
+	m, _ := newMarket(t, Open(original))
+	require.NoError(t, os.CopyFS(copied, os.DirFS(original)))
+	s := Open(copied)
+	s.disk = unlisted{s.disk}
+	require.ErrorIs(t, s.move(Open(to), m.config, nil), syscall.EIO)
+	require.Empty(t, fixture.Must(os.ReadDir(to)))
+	require.NoError(t, Move(copied, to, m.config))
+	_, err := fixture.Must(device.Open(Open(to), m.config)).Pay(device.Bill{To: m.shop, Amount: 1})
+	fixture.WantCode(t, err, device.RestoredCopy)
+}
+
+func TestAnOpenDeviceDoesNothingUntilItsStampCanBeReadAgain(t *testing.T) {
+	disk := newFakeDisk()
+	s := disk.open()
+	m, d := newMarket(t, s)
+	bill := device.Bill{To: m.shop, Amount: 1}
+	fixture.Must(fixture.Must(device.Open(disk.open(), m.config)).Pay(bill))
+	s.disk = unlisted{disk}
+	for range 2 {
+		_, err := d.Status()
+		require.ErrorIs(t, err, syscall.EIO)
+		_, err = d.Pay(bill)
+		require.ErrorIs(t, err, syscall.EIO)
+	}
+	s.disk = disk
+	require.EqualValues(t, 2, fixture.Must(d.Pay(bill)).Seq)
+}
+
+func TestADeviceIsNeitherMadeNorEnrolledWithAStampThatCannotBeRead(t *testing.T) {
+	m, other := newMarket(t, Open(t.TempDir()))
+	s, id := Open(t.TempDir()), other.Identity()
+	s.disk = &unlistedOnce{disk: s.disk}
+	_, err := device.Create(s, m.config, device.Identity{Key: id.Key})
+	require.ErrorIs(t, err, syscall.EIO)
+	d := fixture.Must(device.Create(s, m.config, device.Identity{Key: id.Key}))
+	var origin protocol.Origin
+	s.disk = &unlistedOnce{disk: s.disk}
+	require.ErrorIs(t, d.Enrolled(id.Account, id.Device, origin), syscall.EIO)
+	require.Zero(t, d.Identity().Device)
+	require.NoError(t, d.Enrolled(id.Account, id.Device, origin))
+	require.Equal(t, protocol.OK, fixture.Must(fixture.Must(device.Open(Open(s.dir), m.config)).Status()).Stopped)
 }
 
 func TestAMoveThatCannotReadItsNewStampFailsAndCanBeRepeated(t *testing.T) {

@@ -8,7 +8,7 @@ Found by: a model that tested the fixes to the device's storage.
 
 **Cause.** A failure gave the same stamp as a file system that keeps no times of birth, or a folder that was not overwritten.
 
-**Fix.** After such a failure, a move fails and can be repeated. Any other turn writes nothing to the log, and the next reads the stamp again.
+**Fix.** After such a failure, a move fails and can be repeated. Any other turn writes nothing to the log, and the next reads the stamp again. That was not enough, and the fix of [2910](2910-an-unread-stamp-let-a-copy-work.md) has replaced it.
 
 **Cost.** A device cannot pay while its folder cannot be listed.
 

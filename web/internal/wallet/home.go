@@ -23,7 +23,7 @@ func (c Config) home() home { return home{c.Storage(deviceList), c} }
 
 func (h home) Store() ordered.Store { return h.config.Rows }
 
-func (h home) Stamp() int64 { return device.StampOf(h.Storage) }
+func (h home) Stamp() (int64, error) { return device.StampOf(h.Storage) }
 
 func (h home) OldList(name string) ([][]byte, error) {
 	list := h.config.Storage(name)
