@@ -123,3 +123,41 @@ func TestAConfirmationThatALossOvertakesLeavesThePaymentToBeHandedOverAgain(t *t
 	require.NoError(t, payer.refresh())
 	require.EqualValues(t, 40_00, shop.balance())
 }
+
+func TestASyncCountsAReceiptThatOthersHandInAfterItsRead(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		paidAfter        int // so many of the sync's requests
+		rush             bool
+		offers, requests int
+	}{
+		{"before the read", 1, false, 1, 2},
+		{"after the read", 3, false, 2, 6},
+		{"after the read in a rush", 3, true, 1, 4},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			n := newNetwork(t)
+			shop, payer := n.newMember(0), n.newMember(100)
+			fixture.Must(shop.Receive(payer.pay(shop, 10)))
+			if c.rush {
+				n.rush()
+			}
+			client, offers, requests := n.client(), 0, 0
+			r := fixture.Must(Plan{Why: Urgent}.Run(shop.Device, time.Now(), func(r Request) Answer {
+				if requests++; r.Kind == Offer {
+					offers++
+				}
+				if requests == c.paidAfter {
+					defer payer.sync()
+				}
+				r.Query.HandIns = nil // so the answer comes before they are confirmed
+				return client.Send(n.soon(), r)
+			}))
+			require.Len(t, r.Paid, 1)
+			if !c.rush {
+				require.EqualValues(t, 10, r.Account.Balance)
+			}
+			require.Equal(t, []any{c.offers, c.requests, c.offers > 1}, []any{offers, requests, r.Synced.Remaining > 0})
+		})
+	}
+}

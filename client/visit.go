@@ -138,11 +138,13 @@ func (x *exchange) read() (err error) {
 // refill is set. It also fetches the news that was left out for a rush, if that has ended meanwhile.
 func (x *exchange) conclude(refill bool) error {
 	x.tellInformed()
-	lacksNews := !x.rush && x.Lines == 0 && x.plan.Lines > 0
+	lacksNews, counted := !x.rush && x.Lines == 0 && x.plan.Lines > 0, len(x.Paid)
 	if err := x.finish(); err != nil {
 		return err
-	} else if x.fatesFirst && !x.rush && !refill {
-		if x.HandedIn > 0 { // so that the visit for the news refills too
+	}
+	income := x.HandedIn > 0 || len(x.Paid) > counted && !x.rush // Another payee may have handed in the payer's log since the read.
+	if x.fatesFirst && !x.rush && !refill {
+		if income { // so that the visit for the news refills too
 			x.refill.lasts = time.Time{}
 		}
 		return nil
@@ -154,7 +156,7 @@ func (x *exchange) conclude(refill bool) error {
 			}
 		}(x.Account)
 	}
-	if began := x.last.At; refill || x.HandedIn > 0 {
+	if began := x.last.At; refill || income {
 		again, err := x.sync(0, nil)
 		if err != nil {
 			return err
