@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -113,7 +112,7 @@ func initNode(f initFlags) (cli.Result, error) {
 	made := initialised{Dir: f.dir, CardFile: folder.CardFile(), Card: folder.Card(f.name)}
 	made.Card.API, made.Card.Peer, made.Card.Web = card.API, card.Peer, card.Web
 	if err := home.WriteJSON(made.CardFile, made.Card); err != nil {
-		return nil, errors.Join(err, folder.UndoInit())
+		return nil, err
 	}
 	return made, nil
 }

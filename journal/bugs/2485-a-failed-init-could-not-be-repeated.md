@@ -8,7 +8,7 @@ Found by: a model that tested the operator's tools.
 
 **Cause.** The key is written first, so that no other node's folder is ever overwritten, and it stayed when a later write failed.
 
-**Fix.** A run that fails removes the key that it made itself, which nobody has seen.
+**Fix.** A run that fails removes the key that it made itself, which nobody has seen. The fix of [2920](2920-a-killed-init-cannot-be-run-again.md) has replaced that.
 
 **Cost.** None.
 

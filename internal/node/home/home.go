@@ -21,6 +21,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gofrs/flock"
+
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
@@ -69,31 +71,50 @@ type Home struct {
 	Key ed25519.PrivateKey
 }
 
-// Init makes a folder with a new key. It never replaces a key.
+// Init makes a folder with a new key, or finishes one that an earlier call left with no card. It never replaces a key.
 func Init(dir string, config Config) (*Home, error) {
 	dir, err := filepath.Abs(dir)
+	if err == nil {
+		err = keyfile.MakeFolder(dir)
+	}
 	if err != nil {
 		return nil, err
 	}
-	_, key, err := ed25519.GenerateKey(nil)
+	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY)) // Two runs at once could leave one's key with the other's flag.
+	if err := lock.Lock(); err != nil {
+		return nil, err
+	}
+	defer lock.Unlock()
+	h := &Home{Dir: dir, Config: config}
+	if !h.HasKey() {
+		err = h.makeKey()
+	} else if h.Key, err = keyfile.Read(h.keyFile(), keyfile.Node); err != nil || !h.isUnfinished() {
+		err = keyfile.Exists(h.keyFile())
+	}
 	if err != nil {
 		return nil, err
 	}
-	h := &Home{Dir: dir, Config: config, Key: key}
-	if err := keyfile.Write(h.keyFile(), keyfile.Node, key); err != nil {
-		return nil, err
-	}
-	if err = disk.MakeFolder(disk.OS, h.DataDir()); err == nil {
-		err = errors.Join(WriteJSON(h.newFlag(), h.newWords()), h.SaveConfig())
-	}
-	if err != nil {
-		return nil, errors.Join(err, h.UndoInit())
-	}
-	return h, nil
+	return h, h.SaveConfig()
 }
 
-// UndoInit removes the key that Init has just made, so that it can be run again. Nobody may have been shown that key.
-func (h *Home) UndoInit() error { return os.Remove(h.keyFile()) }
+// makeKey writes the flag first, since nothing else tells a new key from one that has voted and been copied in.
+func (h *Home) makeKey() error {
+	_, h.Key, _ = ed25519.GenerateKey(nil) // crypto/rand does not fail
+	if err := disk.MakeFolder(disk.OS, h.DataDir()); err != nil {
+		return err
+	} else if err := WriteJSON(h.newFlag(), h.newWords()); err != nil {
+		return err
+	}
+	return keyfile.Write(h.keyFile(), keyfile.Node, h.Key)
+}
+
+// isUnfinished reports whether the key was made here, and has no card, has joined no ledger and has never run.
+func (h *Home) isUnfinished() bool {
+	flag, _ := os.ReadFile(h.newFlag()) // One that cannot be read vouches for nothing.
+	_, card := os.Lstat(h.CardFile())
+	_, charter := os.Lstat(h.CharterFile())
+	return bytes.Contains(flag, []byte(h.newWords())) && errors.Is(card, fs.ErrNotExist) && errors.Is(charter, fs.ErrNotExist)
+}
 
 func (h *Home) newWords() string { return h.PublicKey().String() + " has never voted" }
 

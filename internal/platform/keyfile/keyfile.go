@@ -55,6 +55,11 @@ func Parse(path string, data []byte, kind Kind) (ed25519.PrivateKey, error) {
 // an overwritten key cannot be had again; and a crash leaves all or nothing.
 func Create(path string, secret []byte) error { return publish(path, secret, os.Link) }
 
+// Exists is the refusal to replace the secret at path.
+func Exists(path string) error {
+	return protocol.Errorf("file_exists", "%s exists, and is never overwritten; choose another path", path)
+}
+
 // Replace durably puts private text at path. A crash leaves all of it, or what was there.
 func Replace(path string, text []byte) error { return publish(path, text, os.Rename) }
 
@@ -74,7 +79,7 @@ func publish(path string, secret []byte, move func(from, to string) error) error
 		return err
 	}
 	if err := move(temp.Name(), path); errors.Is(err, fs.ErrExist) {
-		return protocol.Errorf("file_exists", "%s exists, and is never overwritten; choose another path", path)
+		return Exists(path)
 	} else if err != nil {
 		return err
 	}
