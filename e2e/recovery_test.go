@@ -261,6 +261,31 @@ func TestLong_AStewardWhoHasSeenALostHandoverIsToldThatTheNodesLackIt(t *testing
 	w.says(w.refused("unavailable", "committee recover STEWARD --accept-loss --draft loss.json --timeout 3s").Message, "the handover that began epoch 1 is not known", "If a handover is lost")
 }
 
+func TestLong_AStewardIsToldOfALostHandoverThatTheNodesHaveHeardOf(t *testing.T) {
+	w := foundedWorld(t)
+	w.Kill()
+	w.clone("nodes", "snapshot")
+	w.restart()
+	w.do("periods change STEWARD --key ben.key --grant-lifetime 48h")
+	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
+	w.awaitAllVoting()
+	w.Kill()
+	for i, n := range w.Nodes {
+		w.check(os.Rename(n.HandoversFile(), w.path(fmt.Sprintf("snapshot/%d/data/handovers", i))))
+	}
+
+	w.putBack()
+	w.operateAll("freeze --dir nodes/%d 1")
+	w.launch()
+	var said string
+	w.eventually("all nodes to say that they are frozen", func() bool {
+		said = w.refused("unavailable", "committee recover STEWARD --accept-loss --draft loss.json --timeout 3s").Message
+		t.Log(said)
+		return !strings.Contains(said, "no answer") && !strings.Contains(said, "not frozen") && !strings.Contains(said, "not known")
+	})
+	w.says(said, "fetching blocks", "If a handover is lost")
+}
+
 func TestLong_AGrantLifetimeOfAMillisecondCanBePutRight(t *testing.T) {
 	w := foundedWorld(t)
 	w.do("periods change STEWARD --key ben.key --grant-lifetime 1ms")

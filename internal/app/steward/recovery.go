@@ -42,9 +42,10 @@ type Archives struct {
 
 // A report is the part of a node's health that bears on a recovery.
 type report struct {
-	Intact bool
-	Epoch  uint32
-	Frozen *protocol.Frozen
+	Intact  bool
+	Epoch   uint32
+	Applied uint64
+	Frozen  *protocol.Frozen
 
 	place  int
 	node   protocol.Node
@@ -99,9 +100,23 @@ func askEach[N, A any](ctx context.Context, nodes []N, ask func(context.Context,
 
 // MayLackHandover reports whether the roster's last handover may be in no archive: an honest node
 // lacks it, and those that say that they have it are so few that all could be lying.
-func (a Archives) MayLackHandover() bool {
+func (a Archives) MayLackHandover() bool { return a.allButLiars(len(a.Behind)) }
+
+// allButLiars reports whether so many of the nodes that answered include an honest one, and may include every honest one.
+func (a Archives) allButLiars(count int) bool {
 	f := a.Roster.Committee().F()
-	return len(a.Behind) > f && len(a.Intact)+len(a.Lost)-len(a.Behind) <= f
+	return count > f && len(a.Intact)+len(a.Lost)-count <= f
+}
+
+// endBeforeHandover reports whether only liars may have reached the block of the last handover, whoever has heard of it.
+func (a Archives) endBeforeHandover() bool {
+	handovers, short := a.Roster.HandoversSince(0), 0
+	for _, r := range a.reports {
+		if !r.silent && len(handovers) > 0 && r.Applied < handovers[len(handovers)-1].Outcome.Height {
+			short++
+		}
+	}
+	return a.allButLiars(short)
 }
 
 func follow(roster *protocol.Roster, handovers [][]byte) *protocol.Roster {
@@ -250,6 +265,9 @@ func (a Archives) commonBase() (protocol.Base, error) {
 			obstacles.add(node, fmt.Sprintf("left then and may have its block, so must be running, after `tallyline-node freeze %d`", a.Roster.Epoch()-1))
 		}
 		return protocol.Base{}, protocol.Errorf(protocol.Unavailable, `the nodes are not ready. %s. Read "If a handover is lost" in the runbook`, obstacles)
+	} else if len(obstacles) > 0 && a.endBeforeHandover() {
+		return protocol.Base{}, protocol.Errorf(protocol.Unavailable, "the nodes are not ready. %s. They have not reached the block that began epoch %d. "+
+			`Try again while their heights rise; if those do not, read "If a handover is lost" in the runbook`, obstacles, a.Roster.Epoch())
 	} else if len(obstacles) > 0 {
 		return protocol.Base{}, protocol.Errorf(protocol.Unavailable, "the nodes are not ready. %s. "+advice, obstacles)
 	}
