@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -54,14 +55,26 @@ func TestATillForStaffHearsThatATypedReceiptWhichItKeepsIsMadeGood(t *testing.T)
 	require.Equal(t, "2", w.plays("till takes wages", "till syncs", "make-good wages from boss off till", "till syncs", "till lists"))
 }
 
-func TestASaleThatWasMadeGoodBehindAGapIsRecoupedOnlyFromItself(t *testing.T) {
-	for confirmed, want := range map[string]string{"r2": "20.00", "r": "10.00"} {
-		w := newWorld(t)
-		w.plays("open shop 0.00 till second", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 100.00 office", "backup",
-			"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till bills 10.00 named a as q", "second bills 10.00 named b as q2",
-			"phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes "+confirmed, "restore", "till syncs",
-			"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till", "till syncs", "stall syncs")
-		require.Equal(t, want, w.plays("second syncs", "balance shop"), confirmed)
-		require.EqualValues(t, 2, w.live.Account(w.accounts["ana"]).Devices[0].Tip, confirmed)
+// madeGoodBehindAGap returns what a shop has after the sale r was made good, and that or its rival r2 was then confirmed.
+func madeGoodBehindAGap(t *testing.T, confirmed string) string {
+	w := newWorld(t)
+	w.plays("open shop 0.00 till second", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 100.00 office", "backup",
+		"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till bills 10.00 named a as q", "second bills 10.00 named b as q2",
+		"phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes "+confirmed, "restore", "till syncs",
+		"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till", "till syncs", "stall syncs", "second syncs")
+	require.EqualValues(t, 2, w.live.Account(w.accounts["ana"]).Devices[0].Tip)
+	return w.plays("balance shop")
+}
+
+func TestASaleThatWasMadeGoodBehindAGapIsRecoupedFromItself(t *testing.T) {
+	require.Equal(t, "10.00", madeGoodBehindAGap(t, "r"))
+}
+
+func TestASaleThatWasMadeGoodBehindAGapIsNotRecoupedFromAnother(t *testing.T) {
+	if knownbug.Shown(t, 2801, "the shop has 10.00") {
+		return
+	}
+	if has := madeGoodBehindAGap(t, "r2"); has != "20.00" {
+		t.Errorf("the shop has %s for its two sales", has)
 	}
 }

@@ -142,23 +142,21 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 // recoup returns what was made good for spends that have just been confirmed after all, so that no
 // payee is paid twice. The money has only now come in, so it is free.
 func (l *Ledger) recoup(run *protocol.Segment) {
+	// Only a device that is barred has two sales under one number. For any other, a false hash must not pay twice.
+	barred := l.devices.at(run.Device).barredAt > 0
 	for seq, e := range run.All() {
 		c := l.madeGood[run.Device][claim{protocol.SpendID{Device: run.Device, Seq: seq}, e.To}]
-		if amount := min(c.amount, e.Amount); amount > 0 && l.isFor(c, &e) {
+		if amount := min(c.amount, e.Amount); amount > 0 && (!barred || l.isFor(c, &e)) {
 			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: e.To, To: c.from, Amount: amount, Ref: protocol.ClaimRef(c.SpendID, c.sale, l.Rules())})
 		}
 	}
 }
 
-// isFor reports whether a claim counts as one to an entry that has its number.
-//
-// A false hash must not pay twice, so the hash counts only where there may be two sales under the number. That is if the device is barred,
-// or if it is lost and its own account has paid: a gap may have hidden the fork, and such a claim rests on the stewards' word in any case.
+// isFor reports whether a claim may be to an entry that has its number.
 func (l *Ledger) isFor(c metClaim, e *protocol.Entry) bool {
-	d, audience := l.devices.at(c.Device), protocol.Unsaid
+	sale := e.ShortHash()
 	if l.Rules() >= 3 {
-		audience = c.sale.Audience()
+		sale = sale.For(c.sale.Audience())
 	}
-	mayBeTwo := d.barredAt > 0 || d.lost && c.from != protocol.Reserve && audience != protocol.Unsaid
-	return !mayBeTwo || c.sale == protocol.ShortHash{} || c.sale == e.ShortHash().For(audience)
+	return c.sale == protocol.ShortHash{} || c.sale == sale
 }

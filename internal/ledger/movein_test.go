@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -213,5 +214,18 @@ func TestAnOldNumberIsFoundWithOrWithoutItsZeros(t *testing.T) {
 	w.order(partsOf(3, p.Opening{Name: "Ada", MemberNo: "007"}, p.Opening{Name: "Ben", MemberNo: "70"}, p.Opening{Name: "Cy", MemberNo: "'071"})[0])
 	for _, search := range []string{"7", "007", "070", "71", "'70"} {
 		equal(t, len(fixture.Must(w.Accounts(&p.Query{Height: w.Height(), Search: search})).Accounts), 1)
+	}
+}
+
+func TestUndoingAMoveLeavesNoDebtsOfDues(t *testing.T) {
+	if knownbug.Shown(t, 2905, "the undone account has -0.10") {
+		return
+	}
+	w := newWorld(t)
+	ada := w.order(partsOf(1, p.Opening{Name: "Ada", Limit: 100, Balance: -50}, p.Opening{Name: "Ben", Balance: 50})[0]).Account
+	w.order(p.Action{Kind: p.ChargeDues, Amount: 10})
+	equal(t, w.order(p.Action{Kind: p.UndoMove}).Code, p.OK)
+	if has := w.view(ada).Balance; has != 0 {
+		t.Errorf("the undone account has %s", has)
 	}
 }

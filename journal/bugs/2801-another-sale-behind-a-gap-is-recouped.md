@@ -1,4 +1,4 @@
-Status: fixed
+Status: open
 
 Found by: the model that fixed [2666](2666-making-good-confirms-another-tills-bill.md), with a story.
 
@@ -9,8 +9,8 @@ The ledger took the first 10.00 back, so both bills were `confirmed` and the sho
 
 **Cause.** The ledger compared the hashes only for a barred device, so that a false hash could not pay twice. But a till no longer hands in a receipt that its payer has made good, so this device was never barred.
 
-**Fix.** Under version 3, it also compares them if the device is lost, its own account has paid, and the receipt number is of that version.
+**What was tried.** The ledger also compared them if the device was lost and its own account had paid. But a payee who made up a receipt number for a true sale then kept both payments, at an honest member's cost, and asking that member would not show it. That is worse, so it was taken out.
 
-**Cost.** In that case, a payee who makes up a receipt number keeps both payments. It could already make up a lost device's payment that is never confirmed, which is why the stewards check each with the member.
+The ledger cannot tell a made-up hash from that of a second sale unless the order carries the signed receipt. That was not tried. The stewards can pay the second sale with `cooperative pay`.
 
-**Test.** `TestASaleThatWasMadeGoodBehindAGapIsRecoupedOnlyFromItself`.
+**Test.** `TestASaleThatWasMadeGoodBehindAGapIsNotRecoupedFromAnother`, in `member`, is expected to fail.
