@@ -26,7 +26,7 @@ func (c *Client) heedOrders(ctx context.Context, x *exchange) {
 		}
 		return
 	}
-	most, why := c.mostToCarry(ctx, x, self)
+	most, why := c.mostToCarry(ctx, d, account, self)
 	if most >= self.Escrow {
 		return
 	}
@@ -40,23 +40,24 @@ func (c *Client) heedOrders(ctx context.Context, x *exchange) {
 	}
 }
 
-// HeedCap cuts a grant that is above the cap in a view that was read between syncs, or nil.
-// It needs no network: the account has the credit back at the next sync.
-func HeedCap(d *device.Device, account *protocol.AccountView) (err error) {
-	if self, _ := DeviceIn(account, d.Identity().Device); self.CapPending() {
-		_, err = d.CutTo(self.Tip, self.Cap, protocol.Code(protocol.ForCap.String()))
+// Heed cuts a grant that is above the cap in a view that was read between syncs, or that of a closed account.
+// The account has the credit back at the next sync.
+func (c *Client) Heed(ctx context.Context, d *device.Device, account *protocol.AccountView) (err error) {
+	if self, found := DeviceIn(account, d.Identity().Device); found && (account.Closed || self.CapPending()) {
+		most, why := c.mostToCarry(ctx, d, account, self)
+		_, err = d.CutTo(self.Tip, most, why)
 	}
 	return err
 }
 
 // mostToCarry returns how much of a device's escrow its cap, the account's limit and its closing allow, and which of them allows least.
-func (c *Client) mostToCarry(ctx context.Context, x *exchange, self protocol.DeviceView) (protocol.Amount, protocol.Code) {
-	if x.Account.Closed {
+func (c *Client) mostToCarry(ctx context.Context, d *device.Device, account *protocol.AccountView, self protocol.DeviceView) (protocol.Amount, protocol.Code) {
+	if account.Closed {
 		return 0, protocol.Closed
 	}
-	most, why := max(0, self.Escrow-x.Account.BeyondLimit()), protocol.ForCredit
+	most, why := max(0, self.Escrow-account.BeyondLimit()), protocol.ForCredit
 	if self.Cap < protocol.MaxAmount {
-		left, err := c.ReaderOf(x.device).CapLeft(ctx, x.Account, self)
+		left, err := c.ReaderOf(d).CapLeft(ctx, account, self)
 		if err != nil {
 			left = self.Cap
 		}

@@ -101,6 +101,7 @@ func (c *Client) rankAs(other *Client) {
 
 // Confirm hands over a device's log if there is signal, unless it is confirmed as far as an entry. It asks for no refill.
 // Calls take turns, so that payments which are made at once share a command. Each turn starts with a pause.
+// After an accepted loss the device may have to win its grant again, so it then takes up to FetchTimeout, even if ctx ends.
 func (c *Client) Confirm(ctx context.Context, d *device.Device, seq uint64, pause time.Duration) error {
 	release, inTurn := c.fetching.take(ctx)
 	defer release()
@@ -113,6 +114,11 @@ func (c *Client) Confirm(ctx context.Context, d *device.Device, seq uint64, paus
 	case <-time.After(pause):
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if lossSince(d.Roster(), d.Certificate()) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), FetchTimeout)
+		defer cancel()
 	}
 	return c.IfSignal(ctx, func(ctx context.Context, own *Client) error {
 		err := own.exchange(ctx, d).report()

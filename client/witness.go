@@ -38,12 +38,22 @@ func (c *Client) restoreSafeguards(ctx context.Context, x *exchange, failure err
 	if err := x.restore(witness); err != nil {
 		return err
 	} else if unread {
-		return x.device.DropWitness(nil)
+		return x.device.DropWitness(c.heldAgain(ctx, x.device, before))
 	} else if _, err := x.update(nil, nil, true); err != nil {
 		return err
 	}
 	left := before.SafeguardsLacking(x.Account)
 	return x.device.DropWitness(slices.DeleteFunc(undone, func(kind protocol.ActionKind) bool { return slices.Contains(left, kind) }))
+}
+
+// heldAgain is for a device whose sync has read nothing. It reads the account, and returns the kinds of safeguard that are as they were before.
+func (c *Client) heldAgain(ctx context.Context, d *device.Device, before *protocol.AccountView) []protocol.ActionKind {
+	now, err := c.ReaderOf(d).Account(ctx, before.Account)
+	if err != nil || now.Origin != before.Origin || d.KeepAccount(now) != nil { // A device that the ledger has dropped may not read it.
+		return nil
+	}
+	lacking := before.SafeguardsLacking(now)
+	return slices.DeleteFunc([]protocol.ActionKind{protocol.ReportLost, protocol.ReplaceRecovery, protocol.Pause}, func(kind protocol.ActionKind) bool { return slices.Contains(lacking, kind) })
 }
 
 // counts reports whether the ledger would believe a witness.
@@ -100,7 +110,7 @@ func (x *exchange) lookForLoss(view *protocol.AccountView) error {
 // other safeguards than the device has a witness of, it fetches one too, since only an update will do.
 func (c *Client) KeepAccount(ctx context.Context, d *device.Device, view *protocol.AccountView) error {
 	roster := c.Roster()
-	if err := cmp.Or(d.Learn(roster), d.KeepAccount(view), HeedCap(d, view)); err != nil {
+	if err := cmp.Or(d.Learn(roster), d.KeepAccount(view), c.Heed(ctx, d, view)); err != nil {
 		return err
 	} else if wanted, err := device.FromTable(d, func(t *sales.Table) bool { return t.WantsWitness(view) }); !wanted {
 		return err

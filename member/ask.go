@@ -93,7 +93,7 @@ func (a Account) accountNow(ctx context.Context, c *client.Client, patience time
 	if err != nil {
 		return nil
 	}
-	_ = client.HeedCap(a.Device, view.Account) // A device that cannot save that cannot save a payment either.
+	_ = c.Heed(ctx, a.Device, view.Account) // A device that cannot save that cannot save a payment either.
 	return view.Account
 }
 

@@ -106,3 +106,20 @@ func TestADeviceCutsItsGrantWhicheverReadShowsALowerCap(t *testing.T) {
 		require.Equal(t, protocol.Amount(6_00), w.live.Account(w.accounts["ana"]).Escrow, name)
 	}
 }
+
+func TestAReadLeavesNothingOnADeviceThatIsClosedOrHasUsedItsCap(t *testing.T) {
+	for _, kind := range []protocol.ActionKind{protocol.CloseAccount, protocol.CapDevice} {
+		w := newWorld(t)
+		w.plays("open shop 0.00", "open ana 500.00 phone")
+		phone, c := w.phones["phone"], w.client()
+		fixture.Must(c.Sync(t.Context(), phone.Device, 100_00))
+		w.plays("phone pays shop 95.00", "phone syncs")
+		order := protocol.Action{Kind: kind, Account: w.accounts["ana"]}
+		if kind == protocol.CapDevice {
+			order.Device, order.Amount = phone.Device.Identity().Device, 90_00
+		}
+		w.order(order)
+		require.NoError(t, c.KeepAccount(t.Context(), phone.Device, w.live.Account(order.Account)))
+		require.Zero(t, fixture.Must(phone.Device.Status()).Remaining, kind)
+	}
+}

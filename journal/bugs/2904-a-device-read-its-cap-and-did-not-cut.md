@@ -8,8 +8,8 @@ Found by: a model that tested the core.
 
 **Cause.** Only an exchange heeded what it read. These two reads are no exchanges.
 
-**Fix.** Both now cut the grant on the device, with no further request. A fetch that is refused still leaves the grant as it was, as is promised; it reads no account, so that is part of [355](355-a-cap-does-not-hold-an-earlier-grant.md).
+**Fix.** Both now cut the grant on the device. A model that tested this found that they missed a closing, and what the day had used of the cap, so they now share the exchange's reckoning. A fetch that is refused still leaves the grant as it was, as is promised; it reads no account, so that is part of [355](355-a-cap-does-not-hold-an-earlier-grant.md).
 
-**Cost.** One write to the log when a cap is first seen.
+**Cost.** One write to the log, and a read of the day's payments while a cap is pending.
 
-**Test.** `TestADeviceCutsItsGrantWhicheverReadShowsALowerCap`, in `member`.
+**Tests.** `TestADeviceCutsItsGrantWhicheverReadShowsALowerCap` and `TestAReadLeavesNothingOnADeviceThatIsClosedOrHasUsedItsCap`, in `member`.
