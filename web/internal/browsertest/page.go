@@ -41,21 +41,8 @@ func (b *Browser) Open(url string) *Page {
 	if !b.RandomRests {
 		p.BeforeEachLoad(evenRests)
 	}
-	require.NoError(b.t, p.navigate(url))
+	require.NoError(b.t, tab.Timeout(patience).Navigate(url))
 	return p
-}
-
-// navigate asks once more if Chromium has given up on a service worker whose process stood still, and has tried the network instead.
-// A wallet that is not kept fails at once, and both times.
-func (p *Page) navigate(url string) error {
-	const chromiumsPatience = 30 * time.Second
-	began := time.Now()
-	err := p.tab.Timeout(patience).Navigate(url)
-	if err == nil || !strings.Contains(err.Error(), "ERR_INTERNET_DISCONNECTED") || time.Since(began) < chromiumsPatience {
-		return err
-	}
-	p.t.Logf("Chromium gave up on the service worker after %s", time.Since(began))
-	return p.tab.Timeout(patience).Navigate(url)
 }
 
 func (p *Page) watchForProblems() {
