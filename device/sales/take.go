@@ -92,7 +92,7 @@ func (t *Table) Take(c Checked, at *Counter) (Taken, error) {
 	}
 	needsPayer := s.Receipt.Found&Short != 0 && (seen == nil || seen.Receipt.Stretched == 0)
 	untold := at != nil && at.Untold
-	again := untold && seen != nil && seen.Has(Untold) && seen.Entry == s.Entry && t.judge(seen).Receipt.Progress != Refused && !t.refunded(s)
+	again := untold && seen != nil && seen.Has(Untold) && seen.Entry == s.Entry && t.judge(seen).Receipt.Progress != Refused && t.paidBack(t.refundsToPayer(s)) < s.Amount
 	if err := t.refusal(s, seen, others, needsPayer); err != nil && !again {
 		if protocol.CodeOf(err) == protocol.Forked || err == errOldNumber {
 			t.keepRival(s, h)
@@ -124,7 +124,7 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 	s = &Sale{Kind: protocol.MovedBySpend, SpendID: c.Payment.ID(), From: grant.Account, Entry: c.Payment.Entry, Marks: Shown}
 	s.Receipt = Receipt{Signer: signerOf(&c.Payment), Found: c.Found, Tip: grant.Tip, Allowance: grant.Allowance}
 	find := s.Receipt.Found.Add
-	old = t.countedOfOld(s) || t.refunded(s)
+	old = t.countedOfOld(s) || len(t.refundsToPayer(s)) > 0
 	for _, o := range others {
 		if o.Entry == s.Entry {
 			age := protocol.Period(t.Now) - protocol.Period(s.Time*1000)
@@ -159,8 +159,8 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 	return s, h, old
 }
 
-func (t *Table) refunded(s *Sale) bool {
-	return len(t.refundsOf(s.SpendID, func(r *Sale) bool { return r.To == s.From })) > 0
+func (t *Table) refundsToPayer(s *Sale) []*Sale {
+	return t.refundsOf(s.SpendID, func(r *Sale) bool { return r.To == s.From })
 }
 
 // justGranted reports whether a payment was made under a grant from within ShowWithin. Its receipt may have a later grant, but no earlier one.

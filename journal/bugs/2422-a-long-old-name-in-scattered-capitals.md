@@ -16,3 +16,5 @@ Found by: the model that fixed [2226](2226-an-old-name-in-other-capitals-pays-ag
 
 **What is fixed.** `WagesOfThePickersInJanuary` was beyond the search too. The device now also tries spellings in which no two capitals stand side by side. That finds six words in 26 letters, and four in 43. Five words in 45 letters were tried, and are still missed.
 On a device that has names from version 2, a new name of 26 letters then took 36 ms to check, against 13 ms before, on a busy machine. The test is `TestANameThatVersionTwoStoredAsWordsRunTogetherPaysOnce`.
+
+A model that tested this found ordinary names that are still missed: those with an acronym or a word of one letter, such as `UpperFarmVATRefundJanuary`, and those of seven words.

@@ -8,8 +8,8 @@ Found by: a model that looked into a tester's lead.
 
 **Cause.** A verdict that may not have been shown is given again, and that passed over any refund since.
 
-**Fix.** A refund shows that the seller knows of the payment, so the receipt then fails with `already_received`.
+**Fix.** A receipt that has been refunded in full then fails with `already_received`. At first any refund did that, and a model that tested it found that a small one took away a verdict that is promised.
 
 **Cost.** None.
 
-**Tests.** The transcript "A receipt that was refunded before its verdict was noted as told is not new, and leaves nothing to pay".
+**Tests.** The transcripts "A refund of a part takes away no verdict that was never told" and "A receipt that was refunded before its verdict was noted as told is not new, and leaves nothing to pay".
