@@ -117,7 +117,7 @@ func TestNoTypedFileIsReadOtherwiseThanItWasMeant(t *testing.T) {
 
 func TestAMultipleOfAKnownUnitIsNotThatUnit(t *testing.T) {
 	const titled = "%s\naccount,amount\n@A,380"
-	for _, text := range append(filled(titled, "Amounts in 1000 EUR|Amounts in EUR 1000|Beträge in 1.000 €|Amounts in k tallies|Amounts in dozens of acorns|Amounts in half acorns"),
+	for _, text := range append(filled(titled, "Amounts in 1000 EUR|Amounts in EUR 1000|Beträge in 1.000 €|Amounts in EUR 1,000|Amounts in NOK 1 000|Beträge in EUR 1.000|Beträge in 100 EUR|Bedragen x € 1.000|Wages (1000 EUR)|Amounts in k tallies|Amounts in dozens of acorns|Amounts in half acorns"),
 		"account;amount;currency\n@A;380;1000 EUR") {
 		assert.ErrorContains(t, readTyped(t, "batch", text), "line ", text)
 	}

@@ -12,7 +12,7 @@ Found by: a model that tested the reading of files.
 
 - Half of the shorter list, and at least two members, have the same name and balance in both.
 - Of the names that a list has only once, three quarters are in both, and at least two.
-- The same holds for the sizes of the balances, with at least five.
+- The same holds for the balances, with at least five. At first their signs were ignored, and a model that tested this had an honest short list refused. One that shares five balances of six with a short earlier list still is.
 
 One equal row is not enough, since two large cooperatives have such rows by chance.
 

@@ -147,14 +147,15 @@ func TestALimitThatACommaCutIsSeenWhereItsRowIsUnlikeTheOthers(t *testing.T) {
 func TestALimitThatACommaCutIsSeenWhereItBreaksTheCount(t *testing.T) {
 	const list, cut = "name,limit,member_no\nElm,100,%d\nAsh,200,%d\nOak,250,%d\nYew,350,%d\nFir,100,%d", "line 4: 250,50 could be one amount"
 	wantLists(t, map[string]string{
-		fmt.Sprintf(list, 1, 2, 50, 4, 5):                    cut,
-		fmt.Sprintf(list, 101, 102, 50, 103, 104):            cut,
-		fmt.Sprintf(list, 46, 47, 50, 48, 49):                "",
-		fmt.Sprintf(list, 7, 31, 50, 12, 88):                 "",
-		fmt.Sprintf(list, 1, 2, 37, 4, 5):                    "",
-		fmt.Sprintf(list, 1, 2, 3, 4, 50):                    "",
-		"name,limit,month\nElm,100,1\nAsh,200,1\nOak,250,50": cut,
-		"name,limit,week\nElm,100,1\nAsh,200,1\nOak,250,50":  "",
+		fmt.Sprintf(list, 1, 2, 50, 4, 5):                         cut,
+		fmt.Sprintf(list, 101, 102, 50, 103, 104):                 cut,
+		"name,limit,hours\nA,100,38\nB,200,39\nC,250,20\nD,90,40": "",
+		fmt.Sprintf(list, 46, 47, 50, 48, 49):                     "",
+		fmt.Sprintf(list, 7, 31, 50, 12, 88):                      "",
+		fmt.Sprintf(list, 1, 2, 37, 4, 5):                         "",
+		fmt.Sprintf(list, 1, 2, 3, 4, 50):                         "",
+		"name,limit,month\nElm,100,1\nAsh,200,1\nOak,250,50":      cut,
+		"name,limit,week\nElm,100,1\nAsh,200,1\nOak,250,50":       "",
 	})
 }
 

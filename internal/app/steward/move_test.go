@@ -76,6 +76,7 @@ func TestFurtherBooksAreComparedWithEachEarlierList(t *testing.T) {
 		"a month on":      {"Ada;1|Ben;2|Cy;3|Di;0|Ed;-9|Flo;-1|Gus;4", "names"},
 		"with titles":     {"Ms " + strings.ReplaceAll(first, "|", "|Mr "), "balances"},
 		"a few namesakes": {"Ada;11|Ben;5|Gus;-16", ""},
+		"other signs":     {"Gus;-11|Hal;-12|Ivy;13|Jo;14|Kit;20|Lu;-24", ""},
 		"another town":    {town(3, 500), ""},
 		"a village":       {town(4, 3), ""},
 		"what was undone": {town(1, 500), ""},

@@ -87,7 +87,7 @@ func sameMembers(list []holding, books map[protocol.AccountID]holding) (same map
 	if same, of := pairUp(list, books, true, func(h holding) string { return h.name }); len(same) >= 2 && 4*len(same) >= 3*of {
 		return same, "names"
 	}
-	if same, of := pairUp(list, books, true, func(h holding) protocol.Amount { return max(h.balance, -h.balance) }); len(same) >= 5 && 4*len(same) >= 3*of {
+	if same, of := pairUp(list, books, true, func(h holding) protocol.Amount { return h.balance }); len(same) >= 5 && 4*len(same) >= 3*of {
 		return same, "balances"
 	}
 	return nil, ""

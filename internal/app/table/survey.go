@@ -173,7 +173,7 @@ func (t *Table) survey() *survey {
 	return s
 }
 
-// strayIn returns the number that is far from all the others, if those count up by one on both sides of it.
+// strayIn returns the number that is far from all the others, if four or more count up by one on both sides of it.
 func strayIn(numbers []int) string {
 	counted := func(run []int) (n int) {
 		for n < len(run) && run[n] == run[0]+n {
@@ -182,7 +182,7 @@ func strayIn(numbers []int) string {
 		return n
 	}
 	at, last := counted(numbers), len(numbers)-1
-	if last < 3 || at >= last || counted(numbers[at+1:]) != last-at {
+	if last < 4 || at >= last || counted(numbers[at+1:]) != last-at {
 		return ""
 	}
 	const near = 10 // as a latecomer's number is

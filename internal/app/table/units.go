@@ -21,6 +21,8 @@ var currencyCodes = strings.Fields(`AED AFN AMD ANG AOA ARS AUD AWG AZN BAM BBD 
 	NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SOS SRD SSP STN SYP SZL THB TJS TMT TND TRY
 	TTD TWD TZS UAH UGX USD UYU UZS VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG`)
 
+const thousands = `1(?:[,.'’\pZ]?000)+`
+
 var (
 	// factor matches a scale in signs, and noScale matches words that only sound like one.
 	factor    = regexp.MustCompile(`(?i)(\bx|[×*÷]|\b1/|\btimes|\b(divided|multiplied) by|\bunits of) ?1[,. ]?00+(ths?)?\b|(^|\D)['’]000|[\p{Sc}(]000|\b10?0(0s|,000s|0ths)\b|\b(centi|milli|kilo)-?(tall|credit|unit)|[¢￠]|[千万萬][元円]|[천만]원|[(（:：]分`)
@@ -30,8 +32,13 @@ var (
 	ownSigns = regexp.MustCompile(`(?i)(negative|minus|[-−])[ =:]*(is |means |if |for )?(in )?(debts?|debit|owes|owing|owed\))|(debts?|debits?|owing) (are |is |as )?(negative|minus|below zero)`)
 	// measured matches a remark with its own number, such as "for 40 hours" or "20% VAT", and short forms such as "c/f".
 	measured = regexp.MustCompile(`(?i)\b(per (week|month)|flat rate|hours [x×*] rate|all items|ferrowmere)\b|\b(\d+([.,]\d+)?|two|three|four) ?(%|(hours|hrs|days|weeks|months)\b)|\b([bc]/[df]|w/[ce]|e\.g)\b|\bs/|\b(max|note|semana|semaine|woche) \d+|\b(0\.00|\d\d+\.\d\d)\b|\b(januar|februar|märz|janvier|février|mars|avril|mai|jun[ei]|juin|jul[iy]|juillet|août|oktober|dezember|(sept|nov|déc)embre|octobre)\b|\bm-pesa|\bcol(umn|\.)? \pL\b`)
-	// inThousands captures the word after "in 1,000".
-	inThousands = regexp.MustCompile(`(?i)\b(?:in|en|em) 1(?:[,.'’\pZ]?000)+\pZ?([\pL\p{Sc}]+)`)
+	// inThousands capture the word beside a hundred or some thousands, as in "in 1,000 EUR", "in EUR 1,000" and "(1000 EUR)".
+	inThousands = []*regexp.Regexp{
+		regexp.MustCompile(`(?i)\b(?:in|en|em) ` + thousands + `\pZ?([\pL\p{Sc}]+)`),
+		regexp.MustCompile(`(?i)\b(?:in|en|em) 100\pZ?([\pL\p{Sc}]+)\PL*$`),
+		regexp.MustCompile(`(?i)\b(?:in|en|em|x) ([\pL\p{Sc}]+)\pZ?(?:` + thousands + `|100)\b`),
+		regexp.MustCompile(`\(` + thousands + `\pZ?([\pL\p{Sc}]+)\)`),
+	}
 	// statedUnit captures what a title says that its numbers are in.
 	statedUnit  = regexp.MustCompile(`(?i)\b(?:(?:amounts|figures|values|sums)(?: are)?(?: shown| given| stated)? in|currency:) ([^-–,;.()\t|"]+)`)
 	capitalised = regexp.MustCompile(`^\p{Lu}\p{Ll}+$`)
@@ -115,8 +122,11 @@ func isUnit(word string) bool {
 func namesScale(line string) bool {
 	if stated := statedUnit.FindStringSubmatch(line); stated != nil && !namesWholeUnit(stated[1]) && !startsWith(stated[1], styleWords) {
 		return true
-	} else if counted := inThousands.FindStringSubmatch(line); counted != nil && isUnit(counted[1]) {
-		return true
+	}
+	for _, form := range inThousands {
+		if counted := form.FindStringSubmatch(line); counted != nil && isUnit(counted[1]) {
+			return true
+		}
 	}
 	line = noScale.ReplaceAllString(line, " ")
 	for phrase := range strings.FieldsFuncSeq(line, func(r rune) bool { return strings.ContainsRune(separators+"()[]:-–", r) }) {
