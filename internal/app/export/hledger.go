@@ -183,7 +183,9 @@ func (r *renderer) writePosting(p *protocol.Posting) error {
 			to = undeliverable
 		}
 		fmt.Fprintf(r.out, "\n%s ", date)
-		if spelt := line.Spelt().Ref; line.Device == 0 || spelt == line.Ref {
+		if line.Device == 0 { // Its line may have only part of the reference, and every release must write the same.
+			r.out.WriteString(describe(&line, p.Ref))
+		} else if spelt := line.Spelt().Ref; spelt == line.Ref {
 			r.out.WriteString(describe(&line, line.Ref))
 		} else {
 			r.writeEither(describe(&line, spelt), describe(&line, line.Ref))

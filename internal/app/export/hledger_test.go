@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bufio"
 	"fmt"
 	"log/slog"
 	"os/exec"
@@ -79,5 +80,16 @@ func TestAPeriodHasItsOwnDaysBetweenTheBalancesOfThose(t *testing.T) {
 			said, err := check.CombinedOutput()
 			require.NoError(t, err, string(said))
 		}
+	}
+}
+
+// Each release verifies the other's journal by writing it again, and 2.0.0 writes all of a transfer's reference.
+func TestAJournalWordsANamedSaleAsTheSecondReleaseDoes(t *testing.T) {
+	for _, kind := range []protocol.Movement{protocol.MovedByMakingGood, protocol.MovedByRecouping} {
+		var text strings.Builder
+		r := renderer{out: bufio.NewWriter(&text)}
+		require.NoError(t, r.writePosting(&protocol.Posting{Kind: kind, To: 1, Amount: 10_00, Ref: "2:1 sC4RWC4RWC4RWC4RW"}))
+		require.NoError(t, r.out.Flush())
+		require.Contains(t, text.String(), string(kind)+" 2 1 sC4RWC4RWC4RWC4RW  ; height")
 	}
 }
