@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -77,4 +78,31 @@ func TestASaleThatWasMadeGoodBehindAGapIsNotRecoupedFromAnother(t *testing.T) {
 	if has := madeGoodBehindAGap(t, "r2"); has != "20.00" {
 		t.Errorf("the shop has %s for its two sales", has)
 	}
+}
+
+func TestABillIsNoLongerPaidOnceAnotherSaleHasTakenItsMoneyBack(t *testing.T) {
+	for _, meanwhile := range []string{"till syncs", "office syncs"} {
+		for other, want := range map[string]string{"10.00": "refused 0.00", "4.00": "partial 6.00"} {
+			t.Run(meanwhile+" "+other, func(t *testing.T) {
+				w := newWorld(t)
+				w.plays("open shop 0.00 till second", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 200.00 office", "backup",
+					"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till bills 10.00 named a as q", "second bills "+other+" named b as q2",
+					"phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes r2", "restore", "till syncs",
+					"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till", meanwhile, "stall syncs", "second syncs")
+				require.Regexp(t, "^(refused|pending|partial)", w.plays("till syncs", "till finds a"))
+				require.Contains(t, w.plays("till warns")+w.plays("till waits"), "forked")
+				require.Equal(t, want, w.plays("till syncs", "till finds a"))
+				require.Contains(t, w.plays("till warns"), "forked")
+				require.Equal(t, "confirmed "+other, w.plays("second finds b"))
+				require.Equal(t, want, w.plays("backup", "restore", "till syncs", "till finds a"), "once the statement has been read again")
+			})
+		}
+	}
+}
+
+func TestATillForStaffThatHasOnlyHeardOfVersionThreeDoesNotShutItselfOut(t *testing.T) {
+	w := newWorld(t)
+	w.plays("rules 2", "open ada 0.00", "add till to ada receive-only", "till syncs", "open ben 100.00 phone", "phone pays ada 7.00 as r", "till takes r", "rules 3", "till hears")
+	_, sale, _ := protocol.ParseClaim(fixture.Must(w.phones["till"].Device.Receipts())[0].Claim())
+	require.Equal(t, protocol.ForStaff, sale.Audience())
 }

@@ -44,10 +44,11 @@ const (
 	BeyondTerms                         // it was outside the till's terms
 	Short                               // it lacks some of its stretches
 	Exposed                             // the till had trusted its payer with enough
+	Recouped                            // later, it was made good, and that money went back though it was not known to be paid
 
 	unproven = LaterCommittee | LaterVersion | GrantOffPath | GrantOver | BarOffPath // anybody could have made it
 	repeat   = OldPayment | TillCopied | OtherTill                                   // being paid does not show that it is new
-	unpaid   = PayeeNewer | PayerGone | BeyondTerms | Short | Exposed                // being paid ends these
+	unpaid   = PayeeNewer | PayerGone | BeyondTerms | Short | Exposed | Recouped     // being paid ends these
 )
 
 // Add adds a finding, if it holds.
@@ -59,7 +60,7 @@ func (f *Findings) Add(finding Findings, holds bool) {
 
 var reasons = [...]protocol.Code{
 	WrongTill, protocol.UnknownCommittee, protocol.NewerVersion, protocol.RolledBackGrant, ReceiptExpired, RestoredCopy, Stranded,
-	WrongTill, NewAccount, protocol.RolledBackGrant, PayerLost, OutsideTerms, NeedsPayer, MuchUnconfirmed,
+	WrongTill, NewAccount, protocol.RolledBackGrant, PayerLost, OutsideTerms, NeedsPayer, MuchUnconfirmed, protocol.Forked,
 }
 
 // A Standpoint is all that a sale's state depends on, besides its own facts.
@@ -144,7 +145,7 @@ func DoubtOf(why protocol.Code) Doubt {
 		return ""
 	case WrongTill, RestoredCopy:
 		return MaybeOld
-	case PayerLost, NeedsPayer, MuchUnconfirmed, OutsideTerms, NewAccount:
+	case PayerLost, NeedsPayer, MuchUnconfirmed, OutsideTerms, NewAccount, protocol.Forked:
 		return MaybeUnpaid
 	}
 	return Unchecked

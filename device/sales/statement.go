@@ -279,6 +279,7 @@ func (t *Table) merge(line *Sale) (added bool) {
 	s := t.find(line)
 	if s == nil {
 		t.add(line)
+		t.noteRecouped(line)
 		return true
 	}
 	t.change(s, func() {

@@ -52,6 +52,8 @@ type Table struct {
 	added  int    // rows, in this transaction
 	news   changes
 	buffer []byte
+
+	audience protocol.Audience // see ownAudience
 }
 
 // A Reach says how far a table has got. Its device notes that elsewhere, and so can tell what a damaged table may have forgotten.
@@ -148,6 +150,9 @@ func Open(store ordered.Writer, c Context) *Table {
 		}
 	}
 	t.Epoch, t.dropped, t.atHome = c.Roster.Epoch(), c.Dropped, c.AtHome
+	if old {
+		t.rereadMadeGood()
+	}
 	return t
 }
 

@@ -167,6 +167,26 @@ func (t *Table) leaveVersion2() {
 	}
 }
 
+// rereadMadeGood takes in what the second release passed over: which sale a line makes good, and whether that was recouped.
+// The indexes must be those of the present standpoint.
+func (t *Table) rereadMadeGood() {
+	for _, line := range slices.Collect(t.transfersFrom(0)) {
+		if t.noteRecouped(line); line.Kind != protocol.MovedByMakingGood || line.To != t.Account {
+			continue
+		}
+		id, _ := protocol.ParseSpend(line.Ref)
+		for s := range t.under(spendKey(byNumber, id)...) {
+			switch may, named := line.Extension.Claims(&s.Entry); {
+			case !named || !s.Has(MadeGood):
+			case may:
+				t.change(s, func() { s.Marks &^= Contested })
+			default:
+				t.undoMadeGood(s)
+			}
+		}
+	}
+}
+
 // noteOldIDs finds the last payment that the second release has told of. It looks at both rows and events, since either may be damaged.
 func (t *Table) noteOldIDs() {
 	if t.EventsSince == 0 {

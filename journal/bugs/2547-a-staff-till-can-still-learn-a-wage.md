@@ -21,3 +21,5 @@ The nodes showed any refund unless its payment was known to be no sale. They now
 A seller with no signal often refunds a sale that is not confirmed, so such a refund has the reference "of a sale", which both statements show. One that lacks it [comes late](2620-a-staff-till-misses-an-early-refund.md).
 
 **Tests.** `TestAStaffTillDoesNotReadWagesThatAreMadeGood`, `TestATillThatIsAddedLaterDoesNotReadWagesThatWereMadeGood`, `TestAClaimMustSayWhetherATillForStaffMayReadIt`, `TestATillForStaffHearsThatATypedReceiptWhichItKeepsIsMadeGood`, `TestAStaffTillDoesNotReadTheRefundOfWagesThatAreUnconfirmed`, and a story in `member/testdata/tills.txt`.
+
+**A till that shut itself out.** A model that tested this fix found that a till for staff printed a number that was not for staff until its first sync under version 3. It now goes by the account as it last read it. `TestATillForStaffThatHasOnlyHeardOfVersionThreeDoesNotShutItselfOut` shows that.

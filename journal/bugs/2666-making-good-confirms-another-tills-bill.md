@@ -19,3 +19,5 @@ A line that was ordered under earlier rules, or by an earlier release with only 
 
 **Tests.** `TestACheatsSaleThatIsMadeGoodPaysItsBillThoughTheShopHasTwoTills`, `TestMakingGoodASaleBehindAGapPaysNoOtherTillsBill` and `TestTheReceiptNumberThatATillPrintsNamesItsSaleAndIsNeededForSeveralTills`.
 Two stories in `member/testdata/losses.txt`, which `TestTranscripts` plays, have lines that name no sale.
+
+**After an upgrade.** A model that tested this fix found that a till which had read the line under 2.0.0 ignored the sale that it names. The upgrade now reads those lines again. `TestAnUpgradeGoesByTheSaleThatALineNamesAndByWhatWasRecouped` shows that.

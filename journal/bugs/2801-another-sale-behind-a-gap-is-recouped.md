@@ -14,3 +14,5 @@ The ledger took the first 10.00 back, so both bills were `confirmed` and the sho
 The ledger cannot tell a made-up hash from that of a second sale unless the order carries the signed receipt. That was not tried. The stewards can pay the second sale with `cooperative pay`.
 
 **Test.** `TestASaleThatWasMadeGoodBehindAGapIsNotRecoupedFromAnother`, in `member`, is expected to fail.
+
+**The till.** A model that tested the fix of 2666 found that the till still called such a bill paid, with no notice. It now takes a `recouped` line off what was made good, and hands the receipt in again. `TestABillIsNoLongerPaidOnceAnotherSaleHasTakenItsMoneyBack` shows that.
