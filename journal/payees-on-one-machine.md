@@ -71,3 +71,38 @@ These single runs had seed 1 and five cores of a shared machine. Other work was 
 | 20,000 | 60 s | 4,096 | b2efe785: 26.8%\*. The fix: 24.5%\*. Both changes: 32.4%\*. |
 
 With the long queue, the kernel accepted three to five connections for each read. These runs also found [bug 2680](bugs/2680-a-failed-sync-said-that-there-was-no-news.md).
+
+## Release 2.0.0 clears a rush that c82abb43 does not
+
+A model that tested the operator's tools ran 7,000 payees with seed 11, on four cores of a busy machine, in this order. Each build had its own lab, devices, nodes and rules. An idle committee ran beside the first.
+
+| Build | Receipts open | Syncs unfinished | Bytes up and connections, for each device | The lab's CPU and lateness (p99) |
+|---|---|---|---|---|
+| c82abb43 | 23% | 975 | 90,741; 9.6 | 224 s; 33 s |
+| c82abb43 | 56% | 1,992 | 83,553; 10.0 | 272 s; 53 s |
+| 2.0.0 (d2daf9ed) | None after 78 s | 0 | 14,890; 6.7 | 134 s; 0.4 s |
+| c82abb43 | 47% | 2,136 | 65,824; 11.0 | 254 s; 47 s |
+
+We repeated that on the idle machine, with eight sizes side by side on four cores each. The builds took turns, three times. Bold runs broke a promise. A dash is a run that had no result when we ended it after 300 s, which we count as a jam.
+
+| Payees | Build | Last receipt, or those open | Syncs unfinished | The wait, s | kB up | The lab's CPU, s | Its lateness, s |
+|---|---|---|---|---|---|---|---|
+| 6,000 | 2.0.0 | 62, 27, 58 s | 0, 0, 0 | 1.7, 0.7, 0.8 | 10, 9, 9 | 72, 54, 61 | 0.14, 0.01, 0.02 |
+| | c82abb43 | 94, 45, 43 s | 0, 0, 0 | 81, 2.8, 2.8 | 46, 14, 15 | 134, 79, 78 | 20, 0.9, 1.0 |
+| 7,000 | 2.0.0 | 66, 35, 63 s | 0, 0, 0 | 1.7, 0.7, 0.9 | 11, 9, 9 | 83, 62, 68 | 0.15, 0.01, 0.02 |
+| | c82abb43 | 48, 46, 43 s | 0, 0, 0 | 4.9, 3.7, 3.2 | 16, 15, 15 | 95, 90, 88 | 3.1, 1.7, 1.4 |
+| 8,000 | 2.0.0 | 68, 41, 61 s | 0, 0, 0 | 2.1, 0.7, 1.0 | 11, 9, 10 | 93, 68, 76 | 0.18, 0.01, 0.04 |
+| | c82abb43 | **0.16%, 0.06%,** 48 s | 10, 5, 0 | 122, 121, 4.0 | 65, 63, 16 | 196, 183, 101 | 40, 34, 2.4 |
+| 9,000 | 2.0.0 | 73, 65, 67 s | 0, 0, 0 | 2.9, 0.8, 1.0 | 12, 9, 10 | 105, 74, 87 | 0.30, 0.02, 0.05 |
+| | c82abb43 | **4.4%, 0.09%, 117 s** | 178, 4, 1 | ∞, 108, 102 | 71, 46, 49 | 228, 178, 176 | 33, 25, 25 |
+| 10,500 | 2.0.0 | 68, 45, 69 s | 0, 0, 0 | 6.8, 0.9, 1.6 | 13, 10, 12 | 125, 84, 101 | 0.66, 0.03, 0.16 |
+| | c82abb43 | **4.4%, 4.0%,** 117 s | 151, 199, 0 | ∞, ∞, 110 | 56, 55, 46 | 229, 219, 188 | 34, 33, 28 |
+| 12,000 | 2.0.0 | **0.38%,** 63 s, 72 s | 0, 0, 0 | 108, 2.2, 2.7 | 42, 11, 13 | 243, 100, 118 | 2.3, 0.15, 0.23 |
+| | c82abb43 | **31%, 11%, 3.2%** | 2,164, 702, 43 | ∞, ∞, 123 | 55, 44, 47 | 248, 217, 222 | 42, 31, 11 |
+| 15,000 | 2.0.0 | –, 71, 117 s | –, 0, 0 | –, 6.7, 76 | –, 13, 25 | –, 132, 206 | –, 0.61, 3.6 |
+| | c82abb43 | **21%, 15%, 24%** | 2,432, 1,664, 2,840 | ∞, ∞, ∞ | 42, 38, 48 | 251, 233, 252 | 44, 40, 44 |
+| 18,000 | 2.0.0 | –, –, – | | | | | |
+| | c82abb43 | **34%, 31%, 11%** | 4,923, 4,532, 1,432 | ∞, ∞, ∞ | 34, 33, 36 | 252, 242, 239 | 48, 47, 46 |
+
+**This is a regression.** With up to 10,500 payees, the wait was over a minute in none of the release's 15 runs, and in 9 of c82abb43's 15. The release begins to jam at 12,000 to 15,000, and c82abb43 at about 8,000.
+The cores waited for their host for 111, 1 and 78 s in the release's turns, and for 110, 203 and 217 s in the others. The first pair was even in that, and shows the same gap.
