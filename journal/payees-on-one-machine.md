@@ -59,7 +59,7 @@ The last row says nothing, since no crowd was left at its end. We infer that its
 In the starred runs, the committee answered as few as 12 to 60 reads a second for half a minute or more, and in most some devices had no refill by the deadline. Both builds do that.
 With 14,000 payees on three cores, 1,574, 16 and 1,074 refills were unfinished before the fix, and 251, 1,857 and 2,741 after. Payees who keep calling may crowd refills out, and these runs are too few to tell.
 
-We have not found the cause. By reading, each node asks up to 666 payees a second back during a rush, and lets about a thousand read at once, whatever its size. A node with a seventh of a core can do neither.
+We have found only [part of the cause](#payees-with-no-seat-come-back-too-soon). By reading, each node asks up to 666 payees a second back during a rush, and lets about a thousand read at once, whatever its size. A node with a seventh of a core can do neither.
 
 These single runs had seed 1 and five cores of a shared machine. Other work was heavy in all but the first row, and the lab itself began rounds 27 to 46 s late in the starred runs that we looked at.
 
@@ -106,3 +106,20 @@ We repeated that on the idle machine, with eight sizes side by side on four core
 
 **This is a regression.** With up to 10,500 payees, the wait was over a minute in none of the release's 15 runs, and in 9 of c82abb43's 15. The release begins to jam at 12,000 to 15,000, and c82abb43 at about 8,000.
 The cores waited for their host for 111, 1 and 78 s in the release's turns, and for 110, 203 and 217 s in the others. The first pair was even in that, and shows the same gap.
+
+### Payees with no seat come back too soon
+
+We then ran only the rush, six times for each of four builds, and read the counters when the last payer was due. These are the connections that the kernel had accepted, in thousands.
+
+| Build | 6,000 payees | 9,000 payees | Seated at that moment |
+|---|---|---|---|
+| 2.0.0 | 13.7, 13.8, 14.3, 13.5, 13.7, 13.7 | 21.7, 26.8, 26.1, 23.8, 22.0, 20.1 | 2,770 to 2,797 |
+| c82abb43 | 23.9, 25.5, 25.8, 25.1, 24.2, 23.8 | 39.3, 40.3, 40.0, 40.4, 38.4, 38.5 | 0 to 18 |
+| The same, without the lab's new `runtime.Gosched` | 24.6, 25.0, 25.6, 26.4, 23.6, 22.9 | 37.7, 41.2, 42.5, 45.8, 40.0, 41.7 | 0 to 7 |
+| c82abb43, with `soonestReturn` 30 s and `latestReturn` 50 s | 17.2, 17.6, 18.5, 17.6, 16.0, 16.3 | 27.7, 27.8, 29.2, 27.5, 25.4, 24.0 | 0 |
+
+The last row changes only the node, and removes about 70% of the extra connections.
+By reading, a payee of 2.0.0 with no seat stayed away until 16 to 23 s after its own guess of the rush's end. Since 18af7f7b it comes back 2 to 20 s after the node's forecast.
+A forecast takes 255 payees with over 100 receipts each, and these have fewer. With no forecast, the node acts as if the rush were ending now.
+
+Those two numbers were an experiment, and are no fix: we did not run them to the end, or measure how they delay receipts after a short rush. We also do not know why the seats were empty.

@@ -18,4 +18,8 @@ The nodes had 20,000 descriptors each. [Storms of connections](../storms.md#thos
 - A payee finds a place in a queue only by chance. In a model, the last one reads after two minutes if the crowd is over about 90 s of work, or 70 to 80 s while nodes are silent.
 - Nodes that are far too small for a rush answer a tenth of the reads that they could, and leave refills unfinished too. Pacing the door after the rush did not help.
 
+**The second is worse than in release 2.0.0,** as a model that tested the operator's tools found. With seven nodes and their devices on four cores, [c82abb43 jams from about 8,000 payees, and the release from 12,000 to 15,000](../payees-on-one-machine.md#release-200-clears-a-rush-that-c82abb43-does-not).
+Devices make about three quarters more connections during the rush, mostly because a node with no forecast of its end asks payees back within 2 to 20 s. Asking them back later removed about 70% of the extra ones, but was not run to the end, and is not in the code.
+On [three tenths of the federation](../the-main-job-under-faults.md), c82abb43 does much better than the release.
+
 **Test.** `client/crowd_test.go`, `TestAFullDoorLetsADeviceFinishItsSyncButNotStayOn` and `TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort` cover what is mended. `TestPayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime` is expected to fail, and shows the first of those two. Only `bench/payees.py` shows the second.
