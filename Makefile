@@ -35,7 +35,7 @@ install: build
 	install bin/tallyline bin/tallyline-node bin/tallyline-lab bin/tallyline-lab-worker '$(DESTDIR)$(PREFIX)/bin'
 
 ## dist: the release's archives for Linux and macOS, on amd64 and arm64, and their checksums, in dist/
-VERSION = 2.0.0
+VERSION = 4.0.0
 dist:
 	$(GO) run ./tools/dist $(TAGS) -version $(VERSION) -commit '$(COMMIT)'
 
