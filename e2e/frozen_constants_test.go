@@ -23,7 +23,7 @@ import (
 
 // notRules are the constants that no outcome depends on. Any other is frozen.
 var notRules = strings.Fields(`
-	ledger.CheckpointVersion ledger.streamBuffer ledger.maxRowBytes ledger.pageSize ledger.newestPage ledger.pastBlocks ledger.pastRows ledger.pastBalances ledger.pastRenamed
+	ledger.CheckpointVersion ledger.streamBuffer ledger.maxRowBytes ledger.pageSize ledger.newestPage ledger.pastBlocks ledger.pastRows ledger.pastBalances ledger.pastRenamed ledger.pastMemos
 	ledger.warmBatch ledger.maxScan ledger.maxPageRows ledger.Changes ledger.Bars ledger.Repeats ledger.Retries
 	ledger.linksPerChunk ledger.namesTogether ledger.ringChunk ledger.shelfPages ledger.shelfSize ledger.undatedSlot ledger.walkStep protocol.dayLength
 	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent protocol.groupMarks protocol.familiarAfter protocol.maxFamiliar

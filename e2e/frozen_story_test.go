@@ -18,6 +18,7 @@ func (h *history) play() {
 	h.order(p.OK, p.Action{Kind: p.SetLimit, Account: p.Reserve, Amount: 10_000_00})
 	h.membersOrders()
 	h.invitations()
+	h.pledgesAndMemos(shop)
 	h.quotas()
 	h.payments(shop)
 	h.stretches(shop)
@@ -67,6 +68,25 @@ func (h *history) membersOrders() {
 	h.order(p.UnknownDevice, p.Action{Kind: p.ReportLost, Account: m.id, Device: till.Device + 1})
 	h.expect(p.OK, h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.Resume, Account: m.id}, h.now.Add(p.MaxOrderLife)))
 	h.expect(p.OrderExpired, h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.Resume, Account: m.id}, h.now.Add(p.MaxOrderLife+1)))
+}
+
+// pledgesAndMemos leaves a pledge that is open, one that has been paid, and a lost device's memo.
+func (h *history) pledgesAndMemos(shop p.AccountID) {
+	m := h.open(100_00, 2)
+	d, other := m.phones[0], m.phones[1]
+	d.sync(p.OK, 10_00)
+	pledge := func(want p.Code, by *phone, ref string) {
+		h.expect(want, p.Pledge{Device: by.Device, To: shop, Ref: ref, Height: h.ledger.Height(), Time: h.ledger.Time()}.Sign(h.coop.Ledger, by.Key))
+	}
+	pledge(p.OK, d, "till-1-paid")
+	pledge(p.OK, d, "till-1-open")
+	d.Add(p.Entry{To: shop, Amount: 1_00, Ref: "till-1-paid/2.00"})
+	d.sync(p.OK, 10_00)
+	pledge(p.OK, other, "till-1-paid")
+	pledge(p.Pledged, other, "till-1-open")
+	h.expect(p.OK, p.Memo{Device: d.Device, Of: d.Device, Number: 1, Body: []byte("rent, milk")}.Sign(h.coop.Ledger, d.Key))
+	h.order(p.OK, p.Action{Kind: p.ReportLost, Account: m.id, Device: d.Device}, m.recovery)
+	h.expect(p.OK, p.Memo{Device: other.Device, Of: d.Device, Number: 2, Body: []byte("milk")}.Sign(h.coop.Ledger, other.Key))
 }
 
 func (h *history) invitations() {

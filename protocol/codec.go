@@ -106,17 +106,18 @@ func (p purpose) tagged(ledger Hash, walk func(*codec.Codec)) []byte {
 	return codec.Append(append(tag, ledger[:]...), walk)
 }
 
-// walkTwoFlags walks a number that has 1 for the first flag, and 2 for the second.
-func walkTwoFlags(c *codec.Codec, first, second *bool) {
+// walkFlags walks a number that has 1 for the first flag, 2 for the second, 4 for the third, and so on.
+func walkFlags(c *codec.Codec, flags ...*bool) {
 	var n uint8
-	if *first {
-		n |= 1
-	}
-	if *second {
-		n |= 2
+	for i, set := range flags {
+		if *set {
+			n |= 1 << i
+		}
 	}
 	codec.Number(c, &n)
-	if c.Require(n <= 3, "a flag is unknown"); c.Reading() {
-		*first, *second = n&1 != 0, n&2 != 0
+	if c.Require(n>>len(flags) == 0, "a flag is unknown"); c.Reading() {
+		for i, set := range flags {
+			*set = n>>i&1 != 0
+		}
 	}
 }

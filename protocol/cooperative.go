@@ -106,7 +106,7 @@ func refField(a *Action, c *codec.Codec) { walkText(c, &a.Ref, MaxRefBytes) }
 func spendField(a *Action, c *codec.Codec) {
 	a.Spend.walk(c)
 	named := a.Sale != ShortHash{}
-	if walkTwoFlags(c, &a.Displaced, &named); named {
+	if walkFlags(c, &a.Displaced, &named); named {
 		c.Fixed(a.Sale[:])
 		c.Require(a.Sale != ShortHash{}, "an empty hash is written out")
 	}

@@ -20,7 +20,7 @@ var (
 // laterResult has a verdict, a reason and a field that this build does not know, and need not.
 func laterResult() Result {
 	result := grantOf(sampleLog(), 3, 500)
-	result.Code, result.Standing.Why, result.Extension = "the next verdict", 99, skippable
+	result.Code, result.Standing.Why, result.Extension = NewerVersion, 99, skippable
 	return result
 }
 

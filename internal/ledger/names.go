@@ -68,6 +68,9 @@ type formerLabel struct {
 func (l *Ledger) rename(a allowedAction) {
 	former := *l.accountNames.at(a.Account)
 	l.past.renamed.add(formerLabel{a.Account, former})
+	if l.Rules() >= 4 {
+		l.corrections.add(correction{a.Account, l.height})
+	}
 	_, memberNo := splitLabel(former)
 	*l.accountNames.edit(a.Account) = labelOf(a.Name, memberNo)
 }

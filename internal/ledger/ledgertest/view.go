@@ -161,6 +161,8 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		c.history.tell(q, view.Spends)
 	case protocol.QueryMatch:
 		view.Match, err = c.ledger.Match(q)
+	case protocol.QueryMemos:
+		view.Memos, err = c.ledger.Memos(q)
 	case protocol.QueryName:
 		view.Names, err = c.ledger.OwnName(q)
 	case protocol.QueryUpdate:
