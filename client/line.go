@@ -1,0 +1,106 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// This file is what a device knows of its own line: how many bytes one step of a long job should move. The
+// first guess comes from a handshake. It doubles while steps are quick, and halves when one is cut off. See journal/thin-lines.md.
+
+const (
+	// A step is from LeastStep to MostStep bytes. The first is at least firstStep, which holds all but the longest logs.
+	LeastStep, firstStep, MostStep = 2 << 10, 8 << 10, 1 << 20
+	// A step should last three handshakes, so that its round trip adds little, but within these bounds.
+	shortestStep, longestStep = 3 * time.Second, 15 * time.Second
+	// A step that is cut off within briefestCut would have fared no better had it been shorter.
+	briefestCut = 500 * time.Millisecond
+
+	// handshakeBytes is how much can be moved, at worst, in the time that a handshake takes.
+	handshakeBytes = 2400
+	// A handshake that is quicker than quickHandshake is nearly all round trips, so four times as much can be.
+	quickHandshake = 200 * time.Millisecond
+	// slowestByte is the time for a byte on the slowest line that is served, of 8 kbit/s.
+	slowestByte = time.Millisecond
+)
+
+// ErrResize says that a request was planned for a better line than the device has. Plan it again, for the new Step.
+var ErrResize error = protocol.Errorf(protocol.Unavailable, "the request is too long for this connection")
+
+// A line is the estimate. The zero value takes the line to be good.
+type line struct {
+	mu        sync.Mutex
+	handshake time.Duration // the one that the estimate began from
+	step      int
+}
+
+// Step returns how many bytes a request or its answer should carry, if the caller can choose.
+func (c *Client) Step() int {
+	l := &c.options.Experience.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.step == 0 {
+		return MostStep
+	}
+	return l.step
+}
+
+// step is Client.Step, as of the exchange's last answer.
+func (x *exchange) step() int { return cmp.Or(x.last.Step, MostStep) }
+
+type sizedKey struct{}
+
+// Sized returns a context for a question that is planned to move so many bytes, which must be no more than Step. If the line
+// proves too poor for that, the question fails with ErrResize. So it never does for LeastStep or less.
+func Sized(ctx context.Context, bytes int) context.Context {
+	return context.WithValue(ctx, sizedKey{}, bytes)
+}
+
+// outgrows reports whether a question was planned for a good deal more than a step is now.
+func (c *Client) outgrows(ctx context.Context) bool {
+	planned, _ := ctx.Value(sizedKey{}).(int)
+	return planned > c.Step()*5/4
+}
+
+// timeFor returns the longest that some bytes can take, on a line that has just carried a handshake.
+func timeFor(bytes int, handshake time.Duration) time.Duration {
+	if handshake < quickHandshake {
+		handshake /= 4
+	}
+	return min(handshake*time.Duration(bytes)/handshakeBytes, slowestByte*time.Duration(bytes))
+}
+
+func (l *line) stepTime() time.Duration { return min(max(3*l.handshake, shortestStep), longestStep) }
+
+// shook starts the estimate afresh if a handshake shows another line than before.
+func (l *line) shook(handshake time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.step != 0 && handshake <= 2*l.handshake+quickHandshake/2 && l.handshake <= 2*handshake+quickHandshake/2 {
+		return
+	}
+	l.handshake = handshake
+	l.step = max(firstStep, int(MostStep*l.stepTime()/max(timeFor(MostStep, handshake), l.stepTime())))
+}
+
+// carried takes in a call that was answered. A slow one leaves the step as it is, since the node may have been the cause.
+func (l *line) carried(bytes int, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.step != 0 {
+		l.step = min(max(l.step, int(time.Duration(bytes)*l.stepTime()/max(took, l.stepTime()/2))), MostStep)
+	}
+}
+
+// cut takes in a call that broke off while it was moving so many bytes.
+func (l *line) cut(bytes int, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if bytes > LeastStep && took >= briefestCut {
+		l.step = max(LeastStep, min(l.step, bytes)/2)
+	}
+}
