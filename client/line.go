@@ -36,11 +36,26 @@ type line struct {
 	mu        sync.Mutex
 	handshake time.Duration // the one that the estimate began from
 	step      int
+	drops     bool // it has cut a call off
+}
+
+func (c *Client) line() *line { return &c.options.Experience.line }
+
+// usualHandshake is how long connecting takes on this line, or 0. A client that was told nothing has only its own
+// handshakes to go by, which may have been slow for a crowd. It takes them for the line's once that has cut a call.
+func (c *Client) usualHandshake() time.Duration {
+	l := c.line()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.options.Handshake == 0 && l.drops {
+		return min(l.handshake, slowestHandshake)
+	}
+	return min(c.options.Handshake, slowestHandshake)
 }
 
 // Step returns how many bytes a request or its answer should carry, if the caller can choose.
 func (c *Client) Step() int {
-	l := &c.options.Experience.line
+	l := c.line()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.step == 0 {
@@ -76,14 +91,17 @@ func timeFor(bytes int, handshake time.Duration) time.Duration {
 
 func (l *line) stepTime() time.Duration { return min(max(3*l.handshake, shortestStep), longestStep) }
 
-// shook starts the estimate afresh if a handshake shows another line than before.
-func (l *line) shook(handshake time.Duration) {
+// shook starts the estimate afresh if a handshake shows another line than before. The first may have
+// waited in a node's queue, so the best that the device has timed counts instead, unless that is 0.
+func (l *line) shook(handshake, best time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.step != 0 && handshake <= 2*l.handshake+quickHandshake/2 && l.handshake <= 2*handshake+quickHandshake/2 {
 		return
 	}
-	l.handshake = handshake
+	if l.handshake = handshake; l.step == 0 && best > 0 {
+		handshake = min(handshake, best)
+	}
 	l.step = max(firstStep, int(MostStep*l.stepTime()/max(timeFor(MostStep, handshake), l.stepTime())))
 }
 
@@ -96,11 +114,13 @@ func (l *line) carried(bytes int, took time.Duration) {
 	}
 }
 
-// cut takes in a call that broke off while it was moving so many bytes.
-func (l *line) cut(bytes int, took time.Duration) {
+// cut takes in a call that broke off while it was moving so many bytes, and reports whether a shorter one might have got through.
+func (l *line) cut(bytes int, took time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if bytes > LeastStep && took >= briefestCut {
-		l.step = max(LeastStep, min(l.step, bytes)/2)
+	if bytes <= LeastStep || took < briefestCut {
+		return false
 	}
+	l.step, l.drops = max(LeastStep, min(l.step, bytes)/2), true
+	return true
 }

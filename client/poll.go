@@ -10,6 +10,7 @@ import (
 
 // A reply is what came of one call to one node.
 type reply[T any] struct {
+	call   *call
 	node   int
 	answer T
 	digest string
@@ -149,10 +150,12 @@ func (p *poll[T]) failures(cause error) (down, busy, other int) {
 }
 
 // undecided explains why time ran out. It is always Unavailable, so that no single node's refusal is taken for the committee's.
-func (p *poll[T]) undecided(cause error) error {
+func (p *poll[T]) undecided(cause error, ownLine bool) error {
 	down, busy, _ := p.failures(cause)
 	n, why := len(p.replies), "the committee did not answer in time"
 	switch {
+	case ownLine:
+		why = "this device's connection is too slow, or keeps dropping"
 	case down == n:
 		why = "no node of the committee can be reached (if that lasts while you have signal, they may have moved: ask a steward for the handovers)"
 	case down > p.committee.F():

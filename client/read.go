@@ -22,6 +22,7 @@ type Reader struct {
 	free     bool           // any recent height will do, so a stale one is not asked for again
 	moving   bool           // a height that is too old is given up for a higher one
 	enrolled bool           // the key is a device's
+	early    *early         // if set, one node's answer is already on its way
 }
 
 // Reader returns a reader that signs its queries with key.
@@ -153,7 +154,7 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*p
 	call := func(ctx context.Context, node protocol.Node) (answer T, _ string, err error) {
 		q := q
 		q.Node, q.Time = node.Key, c.ledgerTime()
-		raw, err := c.transport.Read(ctx, node, protocol.SignQuery(c.Roster().Ledger, r.key, q))
+		raw, err := r.readFrom(ctx, node, &q)
 		if err == nil {
 			if answer, err = verify(c.Roster(), &q, raw); err != nil {
 				err = lieUnlessNewer(err)
@@ -171,7 +172,7 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*p
 		return answer, "", err
 	}
 	for chase := c.chase(); ; {
-		began, question := c.ledgerTime(), question[T]{call: call, size: len(q.Encode(protocol.Hash{})), work: readAllowance, proven: true}
+		began, question := c.ledgerTime(), question[T]{call: call, size: len(q.Encode(protocol.Hash{})), work: readAllowance, proven: true, begun: r.early}
 		if r.node != nil {
 			answer, err = askOne(ctx, c, *r.node, question)
 		} else {

@@ -195,12 +195,27 @@ func (x *exchange) report() error {
 
 // handOver submits the device's offers, a segment at a time, to the end of its log.
 func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
-	for d := x.device; ; {
+	for d, whole := x.device, false; ; {
+		if d.LimitOffers(x.step()); whole {
+			d.LimitOffers(0)
+		}
 		offer, err := next()
 		if err != nil {
 			return Synced{}, nil, err
 		}
-		a, err := x.ask(Request{Kind: Offer, Command: offer.Command, held: d.Certificate()})
+		r := Request{Kind: Offer, Command: offer.Command, held: d.Certificate()}
+		if !whole && len(offer.Command) <= x.step() {
+			r.Bytes = len(offer.Command)
+		}
+		if x.asksEarly && !offer.More {
+			r.then = x.firstQuestion()
+		}
+		a, err := x.ask(r)
+		// The ledger's budget for very long logs is only for full segments.
+		if overBudget := verdictOf(a.Confirmation, err) == protocol.OverBudget && offer.Cut; overBudget || err == ErrResize {
+			whole = overBudget
+			continue
+		}
 		switch {
 		case err == device.ErrDropped:
 			return Synced{}, nil, d.Drop()
@@ -226,6 +241,8 @@ func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protoco
 				synced.turn = uint64(s.Device) + s.Request
 			}
 			return synced, f.Result.Standing, err
+		} else if x.plan.Behind != nil {
+			x.plan.Behind(status)
 		}
 	}
 }

@@ -29,11 +29,27 @@ type Transport interface {
 	Wait(ctx context.Context, node protocol.Node, wait Wait) (Advice, error)
 }
 
+// A Visitor is a Transport that can send a signed query with a command, which saves a round trip.
+type Visitor interface {
+	// Visit is Submit. If the node goes on to answer the query, the reply has an Answer, and the call lasts until that returns or ctx ends.
+	Visit(ctx context.Context, node protocol.Node, command, query []byte, epoch uint32) (Reply, error)
+}
+
+// Visit uses a transport's Visit if it has one, and otherwise its Submit.
+func Visit(ctx context.Context, t Transport, node protocol.Node, command, query []byte, epoch uint32) (Reply, error) {
+	if v, ok := t.(Visitor); ok {
+		return v.Visit(ctx, node, command, query, epoch)
+	}
+	return t.Submit(ctx, node, command, epoch)
+}
+
 // A Reply is what a node says to a command, encoded and not yet verified.
 type Reply struct {
 	Confirmation []byte
 	Handovers    [][]byte
 	Crowded      bool // refills are waiting at the node, so reads should
+	// Answer, if set, returns what Read would have for a visit's query. Its context is only for Receiving.
+	Answer func(context.Context) ([]byte, error)
 }
 
 // A Status is what a node says of itself, encoded and not yet verified.

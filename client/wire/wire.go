@@ -28,13 +28,14 @@ const (
 	Read
 	Status
 	Wait
+	Visit
 )
 
 // A Request is one call.
 type Request struct {
 	Method Method
 	Epoch  uint32 // the newest that the caller knows
-	Body   []byte // a command, a query or a wait
+	Body   []byte // a command, a query, a wait or a visit
 }
 
 const requestHeader = 5
@@ -49,10 +50,24 @@ func DecodeRequest(b []byte) (Request, error) {
 	if len(b) > MaxRequestBytes {
 		return Request{}, protocol.TooLarge.Err()
 	}
-	if len(b) < requestHeader || Method(b[0]) < Submit || Method(b[0]) > Wait {
+	if len(b) < requestHeader || Method(b[0]) < Submit || Method(b[0]) > Visit {
 		return Request{}, protocol.Errorf(protocol.Malformed, "this is not a call that the node knows")
 	}
 	return Request{Method(b[0]), binary.BigEndian.Uint32(b[1:]), b[requestHeader:]}, nil
+}
+
+// EncodeVisit returns the body of a Visit request.
+func EncodeVisit(command, query []byte) []byte {
+	return append(append(binary.BigEndian.AppendUint32(nil, uint32(len(command))), command...), query...)
+}
+
+// DecodeVisit reads such a body, into which the results go on pointing.
+func DecodeVisit(b []byte) (command, query []byte, err error) {
+	if len(b) < 4 || int64(binary.BigEndian.Uint32(b)) > int64(len(b)-4) {
+		return nil, nil, protocol.Errorf(protocol.Malformed, "this is not a visit that the node knows")
+	}
+	end := 4 + binary.BigEndian.Uint32(b)
+	return b[4:end:end], b[end:], nil
 }
 
 // A Reply is a node's word on a call.
@@ -60,6 +75,7 @@ type Reply struct {
 	Handovers [][]byte
 	Health    []byte
 	Crowded   bool
+	Follows   bool            // another reply comes after this one, with the answer to a visit's query
 	Notices   []byte          // with the refusal of an empty call
 	Result    []byte          // a confirmation, an answer, a certificate or advice
 	Refusal   *protocol.Error // in place of the result
@@ -73,6 +89,7 @@ const (
 	frameRefusal
 	frameCrowded
 	frameNotices
+	frameFollows
 
 	frameHeader   = 5
 	maxFrames     = 1 << 16
@@ -94,6 +111,9 @@ func (r Reply) Encode() (b []byte) {
 	if r.Crowded {
 		b = appendFrame(b, frameCrowded, nil)
 	}
+	if r.Follows {
+		b = appendFrame(b, frameFollows, nil)
+	}
 	if r.Notices != nil {
 		b = appendFrame(b, frameNotices, r.Notices)
 	}
@@ -108,9 +128,10 @@ var errBadReply = errors.New("the node's reply is not in the right form")
 
 // ReadReply reads one reply.
 func ReadReply(from io.Reader) (r Reply, err error) {
+	m, _ := from.(*meter)
 	from = io.LimitReader(from, MaxReplyBytes)
 	for range maxFrames {
-		kind, content, err := readFrame(from)
+		kind, content, err := readFrame(from, m)
 		if err != nil {
 			return Reply{}, err
 		}
@@ -121,6 +142,8 @@ func ReadReply(from io.Reader) (r Reply, err error) {
 			r.Health = content
 		case frameCrowded:
 			r.Crowded = true
+		case frameFollows:
+			r.Follows = true
 		case frameNotices:
 			r.Notices = content
 		case frameResult:
@@ -134,14 +157,17 @@ func ReadReply(from io.Reader) (r Reply, err error) {
 	return Reply{}, errBadReply
 }
 
-func readFrame(from io.Reader) (kind byte, content []byte, err error) {
+func readFrame(from io.Reader, m *meter) (kind byte, content []byte, err error) {
 	var header [frameHeader]byte
 	if _, err := io.ReadFull(from, header[:]); err != nil {
 		return 0, nil, err
 	}
 	size := int64(binary.BigEndian.Uint32(header[1:]))
+	if m != nil {
+		m.expect(size)
+	}
 	switch kind = header[0]; {
-	case kind < frameHandover || kind > frameNotices:
+	case kind < frameHandover || kind > frameFollows:
 		_, err = io.CopyN(io.Discard, from, size)
 	case size > maxShortFrame && kind != frameResult && kind != frameHandover:
 		err = errBadReply

@@ -15,8 +15,11 @@ import (
 
 // refresh syncs the session's device, and keeps what it hears of the account in the device's folder.
 func (s *session) refresh(why client.Reason, keeps *client.Appointment) (client.Exchanged, error) {
-	plan := client.Plan{Why: why, Keeps: keeps, Lines: recentPayments, Till: true, Card: true}
+	plan := client.Plan{Why: why, Keeps: keeps, Lines: recentPayments, Till: true, Card: true, Behind: showBacklog()}
 	r, err := member.Account{Device: s.device}.Sync(s.ctx, s.Client, plan)
+	if !r.Refilled {
+		err = withBacklog(err, s.device)
+	}
 	if err != nil && (r.Refilled || r.Account != nil) {
 		slog.Warn("the device synced, but its history and bills may not be up to date", "error", err)
 	}

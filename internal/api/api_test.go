@@ -212,7 +212,7 @@ func TestARequestThatWaitsKeepsNoFields(t *testing.T) {
 	call := fixture.Must(c.read(request))
 	require.Nil(t, request.Header)
 	require.Nil(t, request.Trailer)
-	go c.send(call, nil)
+	go c.send(call, nil, false)
 	require.Equal(t, "*", fixture.Must(http.ReadResponse(bufio.NewReader(caller), nil)).Header.Get("Access-Control-Allow-Origin"))
 }
 

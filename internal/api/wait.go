@@ -3,14 +3,10 @@ package api
 import (
 	"context"
 	"sync"
-	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/wire"
 )
-
-// adviceTimeout is how long a caller has to take the few bytes that end its wait.
-const adviceTimeout = 5 * time.Second
 
 // A Waiter is a caller that asks to be told when to read.
 type Waiter interface {
@@ -60,8 +56,7 @@ func (w *waiter) Tell(advice client.Advice) bool {
 	}
 	c.server.workers.Go(func() {
 		w.settled.Wait()
-		_ = c.stream.SetWriteDeadline(time.Now().Add(adviceTimeout)) // fails only if the write will
-		if c.send(w.call, wire.Reply{Result: wire.EncodeAdvice(advice)}.Encode()) != nil || w.last {
+		if c.send(w.call, wire.Reply{Result: wire.EncodeAdvice(advice)}.Encode(), false) != nil || w.last {
 			c.stream.Place.Close()
 			return
 		}

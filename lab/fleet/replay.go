@@ -48,12 +48,21 @@ type eavesdropper struct {
 }
 
 func (e eavesdropper) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
+	e.keep(command)
+	return e.Transport.Submit(ctx, node, command, epoch)
+}
+
+func (e eavesdropper) Visit(ctx context.Context, node protocol.Node, command, query []byte, epoch uint32) (client.Reply, error) {
+	e.keep(command)
+	return client.Visit(ctx, e.Transport, node, command, query, epoch)
+}
+
+func (e eavesdropper) keep(command []byte) {
 	e.mu.Lock()
+	defer e.mu.Unlock()
 	if !slices.ContainsFunc(e.commands, func(sent []byte) bool { return bytes.Equal(sent, command) }) {
 		e.commands = append(e.commands, command)
 	}
-	e.mu.Unlock()
-	return e.Transport.Submit(ctx, node, command, epoch)
 }
 
 // replay sends every command again. The device is shown each answer, stale as

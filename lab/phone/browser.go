@@ -15,9 +15,6 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// staysOpen is how long the wallet takes a connection to be open after a reply.
-const staysOpen = 20 * time.Second
-
 // Route leads to a node's port for browsers, with the hybrid key exchange that they prefer. If
 // that port does not speak TLS, it leads to the command line's, so that no handshake is left out.
 func Route(node protocol.Node) (address string, config *tls.Config) {
@@ -52,25 +49,18 @@ func (forgetful) Put(string, *tls.ClientSessionState)        {}
 
 // A Browser is a client.Transport that costs a node what a wallet's does. The caller must Close it.
 type Browser struct {
-	wire.Carrier
+	*wire.Browser
 	tcp func(ctx context.Context, network, address string) (net.Conn, error)
 
 	mu     sync.Mutex
-	links  map[protocol.PublicKey]link
+	idle   map[protocol.PublicKey][]*conn
 	closed bool
 }
 
-type link struct {
-	handshake time.Duration
-	notices   []byte
-	replied   time.Time
-	idle      []*conn
-}
-
-// NewBrowser returns a browser with no connection open.
+// NewBrowser returns a browser with no connection open, like that of a wallet which was open when signal came back.
 func NewBrowser(tcp func(ctx context.Context, network, address string) (net.Conn, error)) *Browser {
-	b := &Browser{tcp: tcp, links: map[protocol.PublicKey]link{}}
-	b.Carrier = b.post
+	b := &Browser{tcp: tcp, idle: map[protocol.PublicKey][]*conn{}}
+	b.Browser = wire.NewBrowser(b.carry, "")
 	return b
 }
 
@@ -78,59 +68,28 @@ func NewBrowser(tcp func(ctx context.Context, network, address string) (net.Conn
 func (b *Browser) Close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, l := range b.links {
-		for _, c := range l.idle {
+	for _, idle := range b.idle {
+		for _, c := range idle {
 			c.hangUp()
 		}
 	}
 	b.closed = true
 }
 
-// Connect makes an empty call unless the node has replied lately, as a wallet does that was open when signal came back.
-func (b *Browser) Connect(ctx context.Context, node protocol.Node) (time.Duration, error) {
-	known, began := b.edit(node, func(*link) {}), time.Now()
-	if began.Sub(known.replied) < staysOpen {
-		return known.handshake, nil
-	}
-	reply, err := b.post(ctx, node, nil)
-	if err != nil {
-		return 0, err
-	}
-	defer reply.Close()
-	greeting, err := wire.ReadReply(reply)
-	if err == nil {
-		_, _ = reply.Read(make([]byte, 1)) // the connection is kept only once the end has been seen
-	}
-	return b.edit(node, func(l *link) { l.handshake, l.notices = time.Since(began), greeting.Notices }).handshake, err
-}
-
-// Greeting is for client.Options.
-func (b *Browser) Greeting(node protocol.Node) []byte { return b.edit(node, func(*link) {}).notices }
-
-func (b *Browser) post(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error) {
-	reply, err := b.carry(ctx, node, request)
-	b.edit(node, func(l *link) {
-		if l.replied = time.Now(); err != nil {
-			l.replied = time.Time{}
-		}
-	})
-	return reply, err
-}
-
 // carry sends a request. As in a browser, one that fails on a connection that has lain idle is tried on a new one.
 func (b *Browser) carry(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error) {
 	var idle *conn
-	b.edit(node, func(l *link) {
-		if last := len(l.idle) - 1; last >= 0 {
-			idle, l.idle = l.idle[last], l.idle[:last]
-		}
-	})
+	b.mu.Lock()
+	if last := len(b.idle[node.Key]) - 1; last >= 0 {
+		idle, b.idle[node.Key] = b.idle[node.Key][last], b.idle[node.Key][:last]
+	}
+	b.mu.Unlock()
 	keep := func(c *conn) {
-		b.edit(node, func(l *link) {
-			if l.idle = append(l.idle, c); b.closed {
-				c.hangUp()
-			}
-		})
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.idle[node.Key] = append(b.idle[node.Key], c); b.closed {
+			c.hangUp()
+		}
 	}
 	if idle != nil {
 		if reply, err := idle.post(ctx, request, keep); err == nil || ctx.Err() != nil {
@@ -148,13 +107,4 @@ func (b *Browser) carry(ctx context.Context, node protocol.Node, request []byte)
 		return nil, err
 	}
 	return (&conn{secure, bufio.NewReaderSize(secure, 512), address}).post(ctx, request, keep)
-}
-
-func (b *Browser) edit(node protocol.Node, change func(*link)) link {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	l := b.links[node.Key]
-	change(&l)
-	b.links[node.Key] = l
-	return l
 }

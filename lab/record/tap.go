@@ -23,10 +23,18 @@ type tap struct {
 }
 
 func (t tap) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
+	return t.record(command, func() (client.Reply, error) { return t.Transport.Submit(ctx, node, command, epoch) })
+}
+
+func (t tap) Visit(ctx context.Context, node protocol.Node, command, query []byte, epoch uint32) (client.Reply, error) {
+	return t.record(command, func() (client.Reply, error) { return client.Visit(ctx, t.Transport, node, command, query, epoch) })
+}
+
+func (t tap) record(command []byte, send func() (client.Reply, error)) (client.Reply, error) {
 	if m, err := protocol.DecodeCommand(t.roster.Ledger, command); err == nil && m.Sync != nil {
 		t.device.sending(m.Sync)
 	}
-	reply, err := t.Transport.Submit(ctx, node, command, epoch)
+	reply, err := send()
 	roster := t.device.recorder.follow(t.roster, reply.Handovers)
 	if f, bad := protocol.DecodeConfirmation(reply.Confirmation); bad == nil && t.device.recorder.certified(roster, f) {
 		t.device.answered(f)
