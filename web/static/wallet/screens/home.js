@@ -16,7 +16,7 @@ import { installNotice } from "./install.js";
 import { lateOrders } from "./regular.js";
 
 const warnDaysBefore = 4;
-const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], date: ["warn", "clock"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
+const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], slow: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], date: ["warn", "clock"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
 
 const daysLeft = () => Math.floor((state.expires - Date.now()) / dayMs);
 
