@@ -106,6 +106,9 @@ func TestLong_DrawnAndRealReceiptsAllSettleThoughSomePayersNeverReturn(t *testin
 			if r.Receipts.HandedIn == 0 || r.Informed.P50 < r.Wait.P50 || r.Syncs.Connections < 1 {
 				t.Errorf("receipts %+v, informed %+v, wait %+v, syncs %+v", r.Receipts, r.Informed, r.Wait, r.Syncs)
 			}
+			if r.Settled != r.Events[3].Settled || r.Settled.P50 <= 0 || r.Settled.Max == report.Infinite || r.OneVisit == 0 {
+				t.Errorf("settled %+v, and in the event %+v; %v in one visit", r.Settled, r.Events[3].Settled, r.OneVisit)
+			}
 		})
 	}
 }

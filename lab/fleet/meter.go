@@ -42,6 +42,12 @@ func (m *meter) waited(w tally.Wait) {
 	m.update(func(t *tally.Tally) { t.Waits = append(t.Waits, w) })
 }
 
+func (m *meter) settled(ended []tally.Settle) {
+	if len(ended) > 0 {
+		m.update(func(t *tally.Tally) { t.Settles = append(t.Settles, ended...) })
+	}
+}
+
 func (m *meter) liedTo(protocol.Node) { m.update(func(t *tally.Tally) { t.LiesCaught++ }) }
 
 func (m *meter) add(event int, more tally.Traffic) {

@@ -113,3 +113,15 @@ func TestOnlyThoseWhoWaitedLongerThanTheyRanAreCalledStarved(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceWhoseReceiptsNeverSettleTakesForEver(t *testing.T) {
+	plan, measured := twoTraders(t)
+	for ms := range int32(99) {
+		measured.Settles = append(measured.Settles, tally.Settle{Ticks: 100 * (ms + 1), OneVisit: ms < 25})
+	}
+	measured.Add(&tally.Tally{Settles: []tally.Settle{{Ticks: tally.Forever}}})
+	text, err := json.Marshal(New("", plan, measured, tipAt(0)))
+	if want := `"settled_ms":{"p50":50,"p99":99,"max":1e+308},"settled_in_one_visit":0.25`; err != nil || strings.Count(string(text), want) != 2 {
+		t.Errorf("%v; want %s at the top and in the event of %s", err, want, text)
+	}
+}
