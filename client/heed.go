@@ -1,29 +1,25 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// heedOrders ends any exchange that has read the account, by cutting a grant that is above what the account now allows.
-// The answer to a refill does that, but gives no advice while refills are stopped. If this fails, the next read tries again.
+// heedOrders cuts a grant that is above what the account now allows, if a job has read that. The answer to a refill
+// does so too, but gives no advice while refills are stopped. If this fails, the next read tries again.
 func (c *Client) heedOrders(ctx context.Context, x *exchange) {
-	d, account := x.device, x.Account
+	d, account := x.device, cmp.Or(x.Account, x.glimpse)
 	self, _ := DeviceIn(account, d.Identity().Device)
 	if self.Escrow == 0 || x.dropped {
 		return
 	}
-	stopped := account.Paused || account.Suspended || self.Barred != protocol.OK
-	if !stopped && !(x.plan.ReceiptsOnly && self.CapPending()) {
+	stopped := account.Paused || account.Suspended || account.Closed || self.Barred != protocol.OK
+	if !stopped && (x.Refilled || !self.CapPending()) {
 		return
 	} else if status, err := d.Status(); err != nil || status.Remaining == 0 {
-		return
-	} else if !stopped {
-		if status.Remaining > self.Cap {
-			_, _ = x.sync(0, nil)
-		}
 		return
 	}
 	most, why := c.mostToCarry(ctx, d, account, self)
@@ -35,19 +31,9 @@ func (c *Client) heedOrders(ctx context.Context, x *exchange) {
 		return
 	}
 	x.Synced.Remaining = max(0, x.Synced.Remaining-spare)
-	if _, _, err := x.handOver(d.Report); err == nil { // or else the release goes with the next sync
+	if _, _, err := x.handOver(d.Report); err == nil && x.Account != nil { // or else the release goes with the next sync
 		_, _ = x.update(nil, nil, true)
 	}
-}
-
-// Heed cuts a grant that is above the cap in a view that was read between syncs, or that of a closed account.
-// The account has the credit back at the next sync.
-func (c *Client) Heed(ctx context.Context, d *device.Device, account *protocol.AccountView) (err error) {
-	if self, found := DeviceIn(account, d.Identity().Device); found && (account.Closed || self.CapPending()) {
-		most, why := c.mostToCarry(ctx, d, account, self)
-		_, err = d.CutTo(self.Tip, most, why)
-	}
-	return err
 }
 
 // mostToCarry returns how much of a device's escrow its cap, the account's limit and its closing allow, and which of them allows least.

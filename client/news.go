@@ -12,25 +12,42 @@ import (
 const newsPause = time.Second
 
 // AwaitNews returns once the statement has a line above a height, as f+1 nodes have signed. It waits
-// at f+1 nodes, so one of them is honest and tells it at once. It holds no lock on the device.
+// at f+1 nodes, so one of them is honest and tells it at once. It also returns once the device has heard of a loss. It holds no lock on the device.
 func (c *Client) AwaitNews(ctx context.Context, d *device.Device, since uint64) error {
-	_ = c.learn(d.Roster().HandoversSince(0)...)
-	id := d.Identity()
+	_, err := c.withSignal(ctx, d, func(x *exchange) error {
+		if err := c.awaitNews(ctx, x, since); err != device.ErrOvertaken {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
+func (c *Client) awaitNews(ctx context.Context, x *exchange, since uint64) error {
+	id, epoch := x.device.Identity(), x.device.Roster().Epoch()
 	q := protocol.Query{Kind: protocol.QueryUpdate, Account: id.Account, Newest: true, Since: since, Limit: 1}
 	if c.Newest().Height == 0 { // A query must bear the ledger's time.
-		if _, err := c.Recent(ctx); err != nil {
+		if _, err := x.ask(Request{Kind: CatchUp}); err != nil {
 			return err
 		}
 	}
-	for epoch := d.Roster().Epoch(); ; {
+	for !x.device.Roster().LossAcceptedSince(epoch) { // Heights mean something else after a loss.
 		next := time.Now().Add(newsPause)
-		node, word := c.firstWord(ctx, id, q)
-		if word != NoSeat {
-			c.keepTo(node) // Others may be a block behind it.
+		var node protocol.Node
+		word := NoSeat
+		if !c.cutOff.Load() { // Nodes that have lost blocks would let it wait for them.
+			if node, word = c.firstWord(ctx, id, q); word != NoSeat {
+				c.keepTo(node) // Others may be a block behind it.
+			}
 		}
-		q.Height = c.Newest().Height
-		u, err := c.Reader(id.Key).update(ctx, q)
-		if err != nil || len(u.News) > 0 || c.Roster().LossAcceptedSince(epoch) { // Heights mean something else after a loss.
+		read, cutOff := q, c.cutOff.Load()
+		read.Height = since
+		a, err := x.ask(Request{Kind: Query, Query: read})
+		if err == nil && cutOff { // No blocks are lost unless the nodes go away, and an update would not say so.
+			_, err = x.ask(Request{Kind: CatchUp})
+			c.cutOff.Store(err != nil)
+		}
+		if err != nil || len(a.Update.News) > 0 {
 			return err
 		}
 		if time.Now().Before(next) || word != NotYet {
@@ -40,6 +57,7 @@ func (c *Client) AwaitNews(ctx context.Context, d *device.Device, since uint64) 
 			return err
 		}
 	}
+	return nil
 }
 
 // firstWord waits for news at f+1 nodes, until one of them replies. A node that fails has said NoSeat.
@@ -61,6 +79,7 @@ func (c *Client) firstWord(ctx context.Context, id device.Identity, q protocol.Q
 			advice, err := c.transport.Wait(ctx, node, wait)
 			if err != nil && ctx.Err() == nil {
 				c.shun(node)
+				c.cutOff.Store(true)
 			}
 			heard <- said{node, advice.Word}
 		}()

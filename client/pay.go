@@ -121,7 +121,7 @@ func (c *Client) Confirm(ctx context.Context, d *device.Device, seq uint64, paus
 		defer cancel()
 	}
 	return c.IfSignal(ctx, func(ctx context.Context, own *Client) error {
-		err := own.exchange(ctx, d).report()
+		_, err := own.withSignal(ctx, d, (*exchange).report)
 		if err == nil {
 			c.fetching.progress()
 		}

@@ -54,8 +54,11 @@ func (c *Client) RetireAnyway(ctx context.Context, d *device.Device) (waiting in
 
 // catchUp tells a device of any loss, so that it doubts the receipts that it had as paid. It returns the present epoch.
 func (c *Client) catchUp(ctx context.Context, d *device.Device) (epoch uint32, _ error) {
-	a, err := c.exchange(ctx, d).ask(Request{Kind: CatchUp})
-	return a.Roster.Epoch(), err
+	_, err := c.withSignal(ctx, d, func(x *exchange) error {
+		_, err := x.ask(Request{Kind: CatchUp})
+		return err
+	})
+	return c.Roster().Epoch(), err
 }
 
 // windUp settles a device's receipts and hands over its log. It returns how many receipts still wait, and the status from before the log went.
@@ -75,7 +78,11 @@ func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, bef
 	}
 	// A restored copy whose original is still in use learns that here, unless it did while it settled.
 	// Its member is told, since retiring it would stop the original too.
-	synced, standing, err := c.exchange(ctx, d).handOver(d.Report)
+	var standing *protocol.Standing
+	synced, err := c.syncing(ctx, d, func(x *exchange) (synced Synced, err error) {
+		synced, standing, err = x.handOver(d.Report)
+		return synced, err
+	})
 	if err == device.ErrDropped {
 		now, unread := d.Status() // on hearing of the loss, it has come to doubt receipts that it had as paid
 		return now.Waiting, before, cmp.Or(unread, err)
@@ -118,12 +125,14 @@ func (c *Client) askAboutOwn(ctx context.Context, d *device.Device) error {
 	if err != nil || status.Dropped {
 		return err
 	}
-	x := c.exchange(ctx, d)
-	x.begin(status, false)
-	if err := x.resolveOwn(); protocol.CodeOf(err) != protocol.NotAllowed {
-		return err
+	_, err = c.withSignal(ctx, d, func(x *exchange) error {
+		x.begin(status, false)
+		return x.resolveOwn()
+	})
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // unlessStopped ignores the reasons for which a device that has stopped may never get the rest of its log confirmed.

@@ -58,6 +58,30 @@ func (c *Client) checkIfDropped(ctx context.Context, r Request, f *protocol.Conf
 	return cmp.Or[error](err, errBehind)
 }
 
+// A history lasts until a client hears that a loss has been accepted.
+type history struct {
+	lasts context.Context // nil until it is asked for
+	end   context.CancelFunc
+}
+
+// untilLoss returns a context that ends when the client next hears of a loss.
+func (c *Client) untilLoss() context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.history.lasts == nil {
+		c.history.lasts, c.history.end = context.WithCancel(context.Background())
+	}
+	return c.history.lasts
+}
+
+// noteLoss is told of each new roster. The caller holds c.mu.
+func (c *Client) noteLoss(next *protocol.Roster) {
+	if c.history.lasts != nil && next.LossAcceptedSince(c.roster.Epoch()) {
+		c.history.end()
+		c.history = history{}
+	}
+}
+
 // lossSince reports whether a loss has been accepted since the certificate that a device holds, which may be nil.
 func lossSince(roster *protocol.Roster, held *protocol.Certificate) bool {
 	return roster.LossAcceptedSince(cmp.Or(held, new(protocol.Certificate)).Outcome.Epoch)

@@ -31,7 +31,7 @@ const maxRequests = 4
 // Sync hands over a device's log, and asks for a refill. The device can pay all the while.
 // A want other than 0 is first set, as by Device.SetWant. Exchange does this and also settles receipts.
 func (c *Client) Sync(ctx context.Context, d *device.Device, want protocol.Amount) (Synced, error) {
-	return c.exchange(ctx, d).sync(want, nil)
+	return c.syncing(ctx, d, func(x *exchange) (Synced, error) { return x.sync(want, nil) })
 }
 
 // Fetch gets a device what it lacks for a payment, if the account has all of that free: first by asking,
@@ -39,14 +39,16 @@ func (c *Client) Sync(ctx context.Context, d *device.Device, want protocol.Amoun
 // Synced.Remaining. If it fails or is called off, it takes its request back, and tries briefly to tell the committee
 // unless the request never left the device.
 func (c *Client) Fetch(ctx context.Context, d *device.Device, amount protocol.Amount) (Synced, error) {
-	before := c.sent.Load()
-	synced, err := c.exchange(ctx, d).fetch(amount)
-	if protocol.CodeOf(err) == protocol.Unavailable && d.Withdraw() == nil && c.sent.Load() > before {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
-		defer cancel()
-		_, _, _ = c.exchange(ctx, d).handOver(d.Report) // or else it goes with the device's next message
-	}
-	return synced, err
+	return c.syncing(ctx, d, func(x *exchange) (Synced, error) {
+		before := c.sent.Load()
+		synced, err := x.fetch(amount)
+		if protocol.CodeOf(err) == protocol.Unavailable && d.Withdraw() == nil && c.sent.Load() > before {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
+			defer cancel()
+			_, _, _ = c.exchange(ctx, d).handOver(d.Report) // or else it goes with the device's next message
+		}
+		return synced, err
+	})
 }
 
 // handInNow is the plan of a device that needs the money on its receipts, or will not be back for it.
@@ -158,12 +160,17 @@ func (x *exchange) sync(want protocol.Amount, refilled func(Synced)) (Synced, er
 
 // Surrender gives a device's grant back, and hands over its log.
 func (c *Client) Surrender(ctx context.Context, d *device.Device) (Synced, error) {
+	return c.syncing(ctx, d, (*exchange).surrender)
+}
+
+func (x *exchange) surrender() (Synced, error) {
+	d := x.device
 	// A copy learns only from the first answer which requests its original has made.
 	for request := 1; ; request++ {
 		if err := d.Surrender(); err != nil {
 			return Synced{}, err
 		}
-		synced, standing, err := c.exchange(ctx, d).handOver(d.Report)
+		synced, standing, err := x.handOver(d.Report)
 		if err != nil || standing.Allowance == 0 || request == maxRequests {
 			return synced, err
 		}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -16,16 +15,23 @@ type witnessed struct {
 	witness protocol.Witness
 }
 
-// restoreSafeguards ends an exchange by shutting out again whoever an accepted loss has let back into the account.
-// If it is cut off, the device keeps its witness, and the next exchange tries again.
+// restoreSafeguards shuts out again whoever an accepted loss has let back into the account.
+// If it is cut off, the device keeps its witness, and tries again when it next has signal.
 func (c *Client) restoreSafeguards(ctx context.Context, x *exchange, failure error) error {
-	unread := x.Account == nil && isAboutOwnLog(failure) // so only the ledger knows what it lacks
-	if x.Account == nil && !unread || !c.Roster().LossAcceptedSince(0) {
+	unread := x.Account == nil // so only the ledger knows what it lacks
+	if unread && !(failure == nil && x.answered || isAboutOwnLog(failure)) || !c.Roster().LossAcceptedSince(0) {
 		return nil
 	}
 	witness, err := x.device.LostWitness()
 	if witness == nil {
 		return err
+	}
+	if unread && !x.offered { // A pause would hold up the payees of a grant that was lost with it.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), FetchTimeout) // it may have to win that grant again
+		defer cancel()
+		if err := c.exchange(ctx, x.device).report(); protocol.CodeOf(err) == protocol.Unavailable {
+			return err
+		}
 	}
 	before, err := witness.Account()
 	var undone []protocol.ActionKind
@@ -46,7 +52,7 @@ func (c *Client) restoreSafeguards(ctx context.Context, x *exchange, failure err
 	return x.device.DropWitness(slices.DeleteFunc(undone, func(kind protocol.ActionKind) bool { return slices.Contains(left, kind) }))
 }
 
-// heldAgain is for a device whose sync has read nothing. It reads the account, and returns the kinds of safeguard that are as they were before.
+// heldAgain is for a device whose job has kept no view of the account. It reads the account, and returns the kinds of safeguard that are as they were before.
 func (c *Client) heldAgain(ctx context.Context, d *device.Device, before *protocol.AccountView) []protocol.ActionKind {
 	now, err := c.ReaderOf(d).Account(ctx, before.Account)
 	if err != nil || now.Origin != before.Origin || d.KeepAccount(now) != nil { // A device that the ledger has dropped may not read it.
@@ -104,22 +110,4 @@ func (x *exchange) lookForLoss(view *protocol.AccountView) error {
 		_, err = x.ask(Request{Kind: CatchUp})
 	}
 	return err
-}
-
-// KeepAccount keeps a view of the account that a device has read between syncs. If that shows
-// other safeguards than the device has a witness of, it fetches one too, since only an update will do.
-func (c *Client) KeepAccount(ctx context.Context, d *device.Device, view *protocol.AccountView) error {
-	roster := c.Roster()
-	if err := cmp.Or(d.Learn(roster), d.KeepAccount(view), c.Heed(ctx, d, view)); err != nil {
-		return err
-	} else if wanted, err := device.FromTable(d, func(t *sales.Table) bool { return t.WantsWitness(view) }); !wanted {
-		return err
-	}
-	u, err := c.Reader(d.Identity().Key).update(ctx, protocol.Query{Kind: protocol.QueryUpdate, Account: view.Account, Height: view.Height})
-	if err != nil {
-		return err
-	} else if c.Roster().LossAcceptedSince(roster.Epoch()) {
-		return device.ErrOvertaken
-	}
-	return d.Keep(nil, func(t *sales.Table) { t.KeepWitness(&u.Account, u.witness) })
 }

@@ -104,3 +104,24 @@ func TestAPausedDeviceKeepsAGrantThatALossDidNotTake(t *testing.T) {
 		t.Errorf("the device can pay %s", left)
 	}
 }
+
+func TestWhateverADeviceAsksAfterALossItRestoresTheReportOfATheft(t *testing.T) {
+	for name, use := range map[string]func(*world, *device.Device){
+		"surrender": func(w *world, d *device.Device) { fixture.Must(w.client().GiveBack(t.Context(), d)) },
+		"fetch":     func(w *world, d *device.Device) { fixture.Must(w.client().Fetch(t.Context(), d, 60_00)) },
+		"a request": func(w *world, _ *device.Device) { w.plays("phone pays q online") },
+		"a read":    func(w *world, d *device.Device) { fixture.Must(w.client().ReadAccount(t.Context(), d, 0)) },
+		"balance":   func(w *world, d *device.Device) { fixture.Must(w.client().KeepAccount(t.Context(), d)) },
+	} {
+		w := newWorld(t)
+		w.plays("open shop 0.00 till", "open ana 100.00 stolen phone", "backup")
+		w.order(protocol.Action{Kind: protocol.ReportLost, Account: w.accounts["ana"], Device: w.phones["stolen"].Device.Identity().Device})
+		w.plays("phone syncs", "phone pays shop 1.00")
+		w.goOnFromBackup()
+		w.plays("till syncs", "till requests 4.00 as q")
+		use(w, w.phones["phone"].Device)
+		require.True(t, w.live.Account(w.accounts["ana"]).Devices[0].Lost, name)
+		require.GreaterOrEqual(t, w.live.Account(w.accounts["shop"]).Balance, protocol.Amount(1_00), name)
+		require.Empty(t, w.plays("phone syncs", "phone warns"), name)
+	}
+}

@@ -89,12 +89,8 @@ func (a Account) othersPayIn(account *protocol.AccountView) bool {
 func (a Account) accountNow(ctx context.Context, c *client.Client, patience time.Duration) *protocol.AccountView {
 	ctx, cancel := client.Patiently(ctx, patience)
 	defer cancel()
-	view, err := c.ReaderOf(a.Device).Read(ctx, protocol.Query{Kind: protocol.QueryAccount, Account: a.Device.Identity().Account, Height: c.Newest().Height})
-	if err != nil {
-		return nil
-	}
-	_ = c.Heed(ctx, a.Device, view.Account) // A device that cannot save that cannot save a payment either.
-	return view.Account
+	view, _ := c.ReadAccount(ctx, a.Device, c.Newest().Height)
+	return view
 }
 
 func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) (unsaved *sales.Page, _ error) {

@@ -90,7 +90,7 @@ func TestADeviceCutsItsGrantWhicheverReadShowsALowerCap(t *testing.T) {
 	for name, read := range map[string]func(*world){
 		"its balance": func(w *world) {
 			c, d := w.client(), w.phones["phone"].Device
-			require.NoError(t, c.KeepAccount(t.Context(), d, fixture.Must(c.ReaderOf(d).Account(t.Context(), w.accounts["ana"]))))
+			fixture.Must(c.KeepAccount(t.Context(), d))
 			w.plays("phone pays q")
 		},
 		"a request": func(w *world) { w.plays("phone pays q online") },
@@ -119,7 +119,7 @@ func TestAReadLeavesNothingOnADeviceThatIsClosedOrHasUsedItsCap(t *testing.T) {
 			order.Device, order.Amount = phone.Device.Identity().Device, 90_00
 		}
 		w.order(order)
-		require.NoError(t, c.KeepAccount(t.Context(), phone.Device, w.live.Account(order.Account)))
+		fixture.Must(c.KeepAccount(t.Context(), phone.Device))
 		require.Zero(t, fixture.Must(phone.Device.Status()).Remaining, kind)
 	}
 }

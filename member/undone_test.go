@@ -155,7 +155,7 @@ func TestADeviceRestoresWhatItHasOnlyReadBetweenSyncs(t *testing.T) {
 	w.plays("open ana 100.00 stolen tablet", "backup")
 	c, d, ana := w.client(), w.phones["tablet"].Device, w.accounts["ana"]
 	w.order(protocol.Action{Kind: protocol.ReportLost, Account: ana, Device: w.phones["stolen"].Device.Identity().Device})
-	require.NoError(t, c.KeepAccount(t.Context(), d, fixture.Must(c.ReaderOf(d).Account(t.Context(), ana))))
+	fixture.Must(c.KeepAccount(t.Context(), d))
 	w.goOnFromBackup()
 	w.plays("tablet syncs")
 	require.True(t, w.live.Account(ana).Devices[0].Lost)
@@ -224,10 +224,8 @@ func TestAWitnessOfAPauseThatLosesSignalBeforeItRestoresThatHasNoMoreCredit(t *t
 }
 
 func TestTheNoticeOfALostPauseIsTakenBackOnceThatIsRestored(t *testing.T) {
-	w, d := afterALostPause(t, false)
-	c := w.client()
-	require.NoError(t, c.KeepAccount(t.Context(), d, fixture.Must(c.ReaderOf(d).Account(t.Context(), w.accounts["ana"]))))
-	require.Equal(t, "undone pause", w.plays("phone warns"))
+	w, _ := afterALostPause(t, false)
+	require.Equal(t, "undone pause", w.plays("phone hears", "phone reads", "phone warns"))
 	require.Empty(t, w.plays("phone syncs", "phone warns"))
 }
 

@@ -24,11 +24,10 @@ func (s *session) refresh(why client.Reason, keeps *client.Appointment) (client.
 }
 
 func (s *session) readAccount() (*protocol.AccountView, error) {
-	view, err := s.reader().Account(s.ctx, s.account)
-	if err == nil && s.device != nil {
-		_ = s.KeepAccount(s.ctx, s.device, view) // the next sync brings it too
+	if s.device == nil || s.account != s.device.Identity().Account {
+		return s.reader().Account(s.ctx, s.account)
 	}
-	return view, err
+	return s.KeepAccount(s.ctx, s.device)
 }
 
 // ago gives a time with its age.

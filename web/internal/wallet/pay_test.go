@@ -292,3 +292,12 @@ func TestAPaidBillIsNotOwedAgainWhenItsLastPartScrollsAway(t *testing.T) {
 		require.Zero(t, p.Owed)
 	}
 }
+
+func TestAReadBetweenSyncsCutsACappedGrant(t *testing.T) {
+	n := newTown(t)
+	p := n.member()
+	require.Greater(t, p.view().Remaining, protocol.Amount(10_00))
+	n.Order(protocol.Action{Kind: protocol.CapDevice, Account: p.Wallet.account(), Device: p.id(), Amount: 10_00})
+	fixture.Must(p.HasNews(t.Context(), None{}))
+	require.Equal(t, protocol.Amount(10_00), p.view().Remaining)
+}

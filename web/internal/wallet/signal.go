@@ -87,11 +87,10 @@ func (w *Wallet) Trouble(context.Context, None) (client.Trouble, error) {
 	return trouble, nil
 }
 
-// readAccount reads the wallet's account for a member who is waiting. It keeps
-// nothing, because only a sync knows which receipts a balance includes.
+// readAccount reads the wallet's account for a member who is waiting.
 func (w *Wallet) readAccount(ctx context.Context) (view *protocol.AccountView, err error) {
 	err = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
-		view, err = c.ReaderOf(w.device).Account(ctx, w.account())
+		view, err = c.ReadAccount(ctx, w.device, 0)
 		return err
 	})
 	return view, err
