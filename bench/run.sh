@@ -23,6 +23,7 @@ bench() {
 
 mkdir -p "$out"
 case $wanted in "  " | *" curve "*) bench/curve.sh "$out" || status=1 ;; esac
+case $wanted in "  " | *" lines "*) bench/lines.py bin "${PORT:-17000}" || status=1 ;; esac
 case $wanted in "  " | *" old-till "*)
 	TALLYLINE_TEST_BIN=$PWD/bin go test ./web -run '^$' -bench OldTill -benchtime 1x -timeout 0 -till-report "$(cd "$out" && pwd)/old-till.json" || status=1 ;;
 esac

@@ -105,6 +105,10 @@ func newFrontedWorld(t *testing.T) *frontedWorld {
 
 func (w *frontedWorld) serve(s *spell, node int, body []byte) []byte {
 	request, _ := wire.DecodeRequest(body)
+	if request.Method == wire.Visit {
+		request = request.WithoutQuery()
+		body = request.Encode()
+	}
 	w.mu.Lock()
 	trouble, statuses := noTrouble, w.statuses
 	if request.Method == wire.Submit {

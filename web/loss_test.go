@@ -45,7 +45,7 @@ func (c *backedUp) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	nodes, node := c.nodes(), c.live.Roster().Committee().Nodes[0]
 	var reply wire.Reply
 	request, err := wire.DecodeRequest(body)
-	switch request.Method {
+	switch request = request.WithoutQuery(); request.Method {
 	case wire.Submit:
 		var answer client.Reply
 		answer, err = nodes.Submit(r.Context(), node, request.Body, request.Epoch)

@@ -59,7 +59,7 @@ func TestLong_AWalletWaitsOutARushAndThenSettlesItsReceiptWithNoSync(t *testing.
 
 	var commands atomic.Int64
 	stall.phone.Network.Tamper(func(_ *http.Request, sent, reply []byte) []byte {
-		if request, _ := wire.DecodeRequest(sent); request.Method == wire.Submit {
+		if request, _ := wire.DecodeRequest(sent); request.WithoutQuery().Method == wire.Submit {
 			commands.Add(1)
 		}
 		return reply

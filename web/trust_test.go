@@ -20,23 +20,29 @@ func request(sent []byte) wire.Request {
 
 // submitted returns the command in a request, or an empty one.
 func submitted(c *browsertest.Committee, sent []byte) protocol.Command {
-	command, _ := protocol.DecodeCommand(c.Roster.Ledger, request(sent).Body)
+	command, _ := protocol.DecodeCommand(c.Roster.Ledger, request(sent).WithoutQuery().Body)
 	return command
 }
 
 // lie is what node 0 says in place of body, with its real key: that the member is rich. It forges
 // only one grant, since a node is asked for an update only after an honest confirmation.
-func lie(c *browsertest.Committee, told map[string]bool, sent, body []byte) (kind string, forged wire.Reply) {
+func lie(c *browsertest.Committee, told map[string]bool, sent, body []byte) (kind string, forged []byte) {
 	const riches = 999_999_00
-	honest, _ := wire.ReadReply(bytes.NewReader(body))
+	replies, query := bytes.NewReader(body), request(sent).Body
+	honest, _ := wire.ReadReply(replies)
 	if f, err := protocol.DecodeConfirmation(honest.Result); err == nil && f.Result.Standing != nil && !told["grant"] {
 		f.Result.Standing.Allowance = riches
-		return "grant", wire.Reply{Result: f.Encode()}
+		return "grant", wire.Reply{Result: f.Encode()}.Encode()
 	}
-	q, queryErr := protocol.VerifyQuery(c.Roster.Ledger, request(sent).Body)
+	if honest.Follows {
+		forged = honest.Encode()
+		_, query, _ = wire.DecodeVisit(query)
+		honest, _ = wire.ReadReply(replies)
+	}
+	q, queryErr := protocol.VerifyQuery(c.Roster.Ledger, query)
 	signed, err := protocol.DecodeAnswer(honest.Result)
 	if err != nil || queryErr != nil || q.Kind != protocol.QueryUpdate {
-		return "", wire.Reply{}
+		return "", nil
 	}
 	u, _ := signed.Update()
 	if kind = "balance"; !told[kind] {
@@ -46,7 +52,7 @@ func lie(c *browsertest.Committee, told map[string]bool, sent, body []byte) (kin
 	}
 	signed.Body = u.Encode()
 	signed.Votes[0].Signature = q.AnswerMessage(c.Roster.Ledger, signed.Body).Sign(c.Nodes[0].Key)
-	return kind, wire.Reply{Result: signed.Encode()}
+	return kind, append(forged, wire.Reply{Result: signed.Encode()}.Encode()...)
 }
 
 func TestLong_ALyingNodeCannotChangeWhatTheWalletBelieves(t *testing.T) {
@@ -65,7 +71,7 @@ func TestLong_ALyingNodeCannotChangeWhatTheWalletBelieves(t *testing.T) {
 			return body
 		}
 		told[kind] = true
-		return forged.Encode()
+		return forged
 	})
 	ada.pay(payee, "3.00", "")
 	ada.Press("Done")

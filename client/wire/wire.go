@@ -70,6 +70,14 @@ func DecodeVisit(b []byte) (command, query []byte, err error) {
 	return b[4:end:end], b[end:], nil
 }
 
+// WithoutQuery returns the Submit that a Visit amounts to if its query is passed over. It returns any other request as it is.
+func (r Request) WithoutQuery() Request {
+	if command, _, err := DecodeVisit(r.Body); r.Method == Visit && err == nil {
+		return Request{Submit, r.Epoch, command}
+	}
+	return r
+}
+
 // A Reply is a node's word on a call.
 type Reply struct {
 	Handovers [][]byte

@@ -62,6 +62,7 @@ func NewStandIn(t testing.TB, roster *protocol.Roster, nodes client.Transport, n
 		if s.NoSignal.Load() {
 			panic(http.ErrAbortHandler)
 		}
+		request = request.WithoutQuery()
 		var reply wire.Reply
 		switch node := roster.Committee().Nodes[0]; {
 		case err != nil:
