@@ -91,7 +91,7 @@ func TestDeviceThatWasAwayFollowsAChangeOfCommittee(t *testing.T) {
 	w.equal("the payee's balance", w.balance("shop").Balance, 5_00)
 }
 
-func TestHandoversKeptBesideTheCharterLeadToACommitteeThatIsAllNew(t *testing.T) {
+func TestLong_HandoversKeptBesideTheCharterLeadToACommitteeThatIsAllNew(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("farm", "100.00", "phone")
 	w.do("pay --device phone %s 5.00", w.member("shop", "0"))

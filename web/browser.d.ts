@@ -8,7 +8,12 @@ interface Navigator {
   userAgentData?: { getHighEntropyValues(hints: string[]): Promise<{ model?: string }> };
 }
 
-// The service worker has these.
+interface ServiceWorkerRegistration {
+  sync?: { register(tag: string): Promise<void> };
+}
+
+// The service worker has these. web.New puts the release in front of its script.
+declare const release: { id: string; files: Record<string, string>; program: import("./static/common/download.js").Program };
 declare const registration: ServiceWorkerRegistration;
 declare const clients: Clients;
 declare function skipWaiting(): Promise<void>;
@@ -16,6 +21,7 @@ interface WindowEventMap {
   install: ExtendableEvent;
   activate: ExtendableEvent;
   fetch: FetchEvent;
+  sync: ExtendableEvent & { tag: string };
 }
 
 // Go's loader, which `go generate ./web` copies in, defines this.

@@ -8,5 +8,6 @@ export default [
   js.configs.recommended,
   { rules: { "no-unused-vars": ["error", { argsIgnorePattern: "^_" }] } },
   { ignores: ["examples/**"], languageOptions: { globals: { ...globals.browser, ...globals.serviceworker, Go: "readonly" } } },
+  { files: ["service/**"], languageOptions: { globals: { release: "readonly" } } },
   { files: ["examples/**/*.mjs"], languageOptions: { globals: globals.nodeBuiltin } },
 ];

@@ -2,9 +2,11 @@ package web_test
 
 import (
 	"bytes"
+	"mime"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"path"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
@@ -62,12 +64,34 @@ func TestLong_AFileThatTheOfflineCopyHasLostIsKeptAgain(t *testing.T) {
 	ada.Until("the program to be kept again", `() => caches.match("/wallet.wasm")`)
 }
 
-func TestTheFirstLoadIsAtMostTwoAndAHalfMegabytesAndInstalls(t *testing.T) {
+// writeSite returns the folder in which `tallyline-node site` has written the folder "wallet".
+func writeSite(t *testing.T, c *browsertest.Committee) (dir string) {
+	dir = t.TempDir()
+	if output, err := exec.Command(testbin.Path(t, "tallyline-node"), "site", "--charter", c.CharterFile(), "--out", dir+"/wallet").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return dir
+}
+
+func TestLong_TheFirstLoadOfThePublishedSiteIsAtMostTwoAndAHalfMegabytesAndInstalls(t *testing.T) {
 	c := up(t)
-	ada := newMember(t, c, "Ada Thorne", 400_00)
+	dir := writeSite(t, c)
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		file := dir + "/wallet" + r.URL.Path
+		if r.URL.Path == "/" {
+			file += "index.html"
+		}
+		w.Header().Set("Content-Type", mime.TypeByExtension(path.Ext(file)))
+		w.Header().Set("Content-Encoding", "br")
+		w.Header().Set("Cache-Control", "no-cache")
+		http.ServeFile(w, r, file+".br")
+	}))
+	defer host.Close()
+	phone := browsertest.NewBrowser(t)
+	ada := phone.Open(host.URL)
 	ada.See("Join with an invitation")
 	ada.Until("the app to be kept", `() => navigator.serviceWorker.controller`)
-	received := ada.phone.Network.Received()
+	received := phone.Network.Received()
 	if t.Logf("the first load, offline copy included, is %d bytes", received); received > 2_500_000 {
 		t.Error("that is too much")
 	}
@@ -77,11 +101,8 @@ func TestTheFirstLoadIsAtMostTwoAndAHalfMegabytesAndInstalls(t *testing.T) {
 }
 
 func TestLong_TheWrittenSiteWorksOfflineFromAPlainHostAndHasNoDemo(t *testing.T) {
-	c, dir := up(t), t.TempDir()
-	if output, err := exec.Command(testbin.Path(t, "tallyline-node"), "site", "--charter", c.CharterFile(), "--out", dir+"/wallet").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
-	host := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	c := up(t)
+	host := httptest.NewServer(http.FileServer(http.Dir(writeSite(t, c))))
 	defer host.Close()
 	if demo, err := http.Get(host.URL + "/wallet/demo/"); err != nil || demo.Body.Close() != nil || demo.StatusCode != http.StatusNotFound {
 		t.Errorf("the site has a demo page: %v", err)

@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +19,7 @@ import (
 	"time"
 
 	"github.com/andybalholm/brotli"
+	"golang.org/x/sync/errgroup"
 )
 
 // Handler serves the site.
@@ -35,7 +38,7 @@ func (s *Site) Handler() http.Handler {
 func (s *Site) fileHandler(name string, content []byte) http.HandlerFunc {
 	tag := "W/" + strconv.Quote(integrity(content))
 	gzipped := sync.OnceValue(func() []byte { return withGzip(content) })
-	brotlied := sync.OnceValue(func() []byte { return withBrotli(content) })
+	brotlied := sync.OnceValue(func() []byte { return withBrotli(content, quickBrotli) })
 	return func(w http.ResponseWriter, r *http.Request) {
 		for key, value := range s.headers() {
 			w.Header().Set(key, value)
@@ -62,10 +65,12 @@ func contentType(name string) string {
 	return mime.TypeByExtension(path.Ext(name))
 }
 
-// withBrotli uses a middling level, since the first visitor waits for it.
-func withBrotli(content []byte) []byte {
+// Handler uses a middling level, since its first visitor waits for it. Write takes half a minute to make the wallet a ninth smaller.
+const quickBrotli, publishedBrotli = 6, 10
+
+func withBrotli(content []byte, level int) []byte {
 	var packed bytes.Buffer
-	w := brotli.NewWriterOptions(&packed, brotli.WriterOptions{Quality: 6, LGWin: 24})
+	w := brotli.NewWriterOptions(&packed, brotli.WriterOptions{Quality: level, LGWin: 24})
 	w.Write(content)
 	w.Close()
 	return packed.Bytes()
@@ -82,20 +87,28 @@ func withGzip(content []byte) []byte {
 // Write puts the site in a folder, for any static host. Beside each file are a .br and a .gz for hosts that
 // serve files compressed in advance, and _headers lists the headers that the host should send.
 func (s *Site) Write(dir string) error {
-	files := map[string][]byte{"_headers": s.headersFile()}
-	for name, content := range s.files {
-		files[name], files[name+".br"], files[name+".gz"] = content, withBrotli(content), withGzip(content)
-	}
-	for name, content := range files {
+	write := func(name string, content []byte) error {
 		file := filepath.Join(dir, filepath.FromSlash(name))
 		if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
 			return err
 		}
-		if err := os.WriteFile(file, content, 0o644); err != nil {
-			return err
-		}
+		return os.WriteFile(file, content, 0o644)
 	}
-	return nil
+	if err := write("_headers", s.headersFile()); err != nil {
+		return err
+	}
+	var all errgroup.Group
+	all.SetLimit(runtime.GOMAXPROCS(0))
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(s.files))) { // wallet.wasm takes longest, so it starts early
+		all.Go(func() error {
+			content, level := s.files[name], publishedBrotli
+			if strings.HasPrefix(name, "pieces/") || strings.HasPrefix(name, "console") { // few members fetch these
+				level = quickBrotli
+			}
+			return cmp.Or(write(name, content), write(name+".br", withBrotli(content, level)), write(name+".gz", withGzip(content)))
+		})
+	}
+	return all.Wait()
 }
 
 func (s *Site) headersFile() []byte {

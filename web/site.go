@@ -13,6 +13,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"html"
 	"io/fs"
 	"maps"
 	"net/netip"
@@ -29,6 +30,10 @@ var embedded embed.FS
 
 // NotBuilt is the refusal of a program that was compiled before `go generate ./web` had run.
 const NotBuilt protocol.Code = "wallet_not_built"
+
+// pieceBytes is how much of the wallet's program a download that breaks off can lose. Compressed, that is about 14 kB,
+// which gets through a spell of a few seconds at 56 kbit/s. See static/common/download.js.
+const pieceBytes = 64 << 10
 
 // A Site is one release of the apps, for one ledger.
 type Site struct {
@@ -47,13 +52,19 @@ func New(roster *protocol.Roster) (*Site, error) {
 	if s.files["wallet.wasm"] == nil {
 		return nil, protocol.Errorf(NotBuilt, "this program was built without the wallet; build it with `make build` or `make install`, and not with `go install`")
 	}
+	program := s.files["wallet.wasm"]
+	described := fmt.Sprintf(`{"hash":%q,"bytes":%d,"pieceBytes":%d}`, strings.TrimPrefix(integrity(program), "sha256-"), len(program), pieceBytes)
 	// The bar that shows the download needs its length, which a compressed response does not tell.
-	s.files["index.html"] = bytes.Replace(s.files["index.html"], []byte("PROGRAM_BYTES"), fmt.Append(nil, len(s.files["wallet.wasm"])), 1)
+	s.files["index.html"] = []byte(strings.NewReplacer("PROGRAM_BYTES", fmt.Sprint(len(program)), "PROGRAM", html.EscapeString(described)).Replace(string(s.files["index.html"])))
 	var err error
 	if s.files["charter.json"], err = json.Marshal(roster.Charter); err != nil {
 		return nil, err
 	}
-	return s, s.fillInRelease()
+	err = s.fillInRelease(described)
+	for i, piece := range slices.Collect(slices.Chunk(program, pieceBytes)) {
+		s.files[fmt.Sprintf("pieces/%d.wasm", i)] = piece
+	}
+	return s, err
 }
 
 func (s *Site) addFolder(folder, prefix string) error {
@@ -108,7 +119,7 @@ func (s *Site) headers() map[string]string {
 // fillInRelease gives the service worker the hash of each of the wallet's files. Any change to one
 // of them thus changes the worker, which is how a browser learns of an update. The console is left
 // out: it is of no use offline, and members should not pay to download it.
-func (s *Site) fillInRelease() error {
+func (s *Site) fillInRelease(program string) error {
 	// Many hosts redirect index.html to its folder, and a page cannot be opened from a kept redirect.
 	files := map[string]string{"./": integrity(s.files["index.html"])}
 	for name, content := range s.files {
@@ -117,8 +128,7 @@ func (s *Site) fillInRelease() error {
 		}
 	}
 	list, err := json.Marshal(files)
-	release := fmt.Appendf(nil, "{ id: %q, files: %s }", integrity(list), list)
-	s.files["sw.js"] = bytes.Replace(s.files["sw.js"], []byte(`{ id: "", files: {} }`), release, 1)
+	s.files["sw.js"] = fmt.Appendf(nil, "const release = { id: %q, files: %s, program: %s };\n%s", integrity(list), list, program, s.files["sw.js"])
 	return err
 }
 

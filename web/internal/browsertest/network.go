@@ -20,6 +20,7 @@ type Network struct {
 	tamper    atomic.Pointer[Tamper]
 	stall     atomic.Pointer[stall]
 	received  atomic.Int64
+	spell     atomic.Int64
 }
 
 // A Tamper may change the body of a response on its way to the browser, or lose it by returning nil.
@@ -53,6 +54,9 @@ func (n *Network) StallHalfway(path string) (resume func()) {
 	return func() { close(s.until) }
 }
 
+// DropEvery cuts off a response each time that so many more bytes have been sent, or never if that is 0.
+func (n *Network) DropEvery(bytes int64) { n.spell.Store(bytes) }
+
 // Received is how many bytes of response bodies the browser has been sent.
 func (n *Network) Received() int64 { return n.received.Load() }
 
@@ -67,7 +71,14 @@ func (n *Network) forward(w http.ResponseWriter, r *http.Request) {
 	maps.Copy(w.Header(), response.Header)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(response.StatusCode)
-	n.received.Add(int64(len(body)))
+	sent := n.received.Add(int64(len(body))) - int64(len(body))
+	if spell := n.spell.Load(); spell > 0 && sent%spell+int64(len(body)) > spell {
+		fits := spell - sent%spell
+		n.received.Add(fits - int64(len(body)))
+		w.Write(body[:fits])
+		http.NewResponseController(w).Flush()
+		panic(http.ErrAbortHandler)
+	}
 	if s := n.stall.Load(); s != nil && s.path == r.URL.Path {
 		w.Write(body[:len(body)/2])
 		http.NewResponseController(w).Flush()

@@ -1,4 +1,4 @@
-// Command build compiles each program in web/cmd to WebAssembly, into web/built. `go generate ./web` runs it.
+// Command build compiles each program in web/cmd to WebAssembly, and joins the service worker's modules, into web/built. `go generate ./web` runs it.
 package main
 
 import (
@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	esbuild "github.com/evanw/esbuild/pkg/api"
 )
 
 func main() {
@@ -28,8 +30,11 @@ func build() error {
 	if err != nil {
 		return err
 	}
-	names := []string{"wasm_exec.js"}
+	names := []string{"wasm_exec.js", "sw.js"}
 	if err := copyLoader(filepath.Join(fresh, names[0])); err != nil {
+		return err
+	}
+	if err := joinServiceWorker(filepath.Join(fresh, names[0]), filepath.Join(fresh, names[1])); err != nil {
 		return err
 	}
 	for _, program := range programs {
@@ -62,6 +67,28 @@ func compile(pkg, to string) error {
 	cmd.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("compiling %s: %w\n%s", pkg, err, output)
+	}
+	return nil
+}
+
+// joinServiceWorker makes one script of web/service and all that it imports. Browsers that have an earlier release fetch it as a plain script, and not as a module.
+func joinServiceWorker(loader, to string) error {
+	loader, err := filepath.Abs(loader)
+	if err != nil {
+		return err
+	}
+	findLoader := func(b esbuild.PluginBuild) {
+		b.OnResolve(esbuild.OnResolveOptions{Filter: `wasm_exec\.js$`}, func(esbuild.OnResolveArgs) (esbuild.OnResolveResult, error) {
+			return esbuild.OnResolveResult{Path: loader}, nil
+		})
+	}
+	result := esbuild.Build(esbuild.BuildOptions{
+		EntryPoints: []string{"service/sw.js"}, Outfile: to, Write: true, Bundle: true, Format: esbuild.FormatIIFE,
+		MinifyWhitespace: true, // which also leaves out the modules' paths, so that anyone can rebuild the same bytes
+		Plugins:          []esbuild.Plugin{{Name: "loader", Setup: findLoader}},
+	})
+	if len(result.Errors) > 0 {
+		return fmt.Errorf("joining the service worker: %s", strings.Join(esbuild.FormatMessages(result.Errors, esbuild.FormatMessagesOptions{}), ""))
 	}
 	return nil
 }

@@ -83,7 +83,7 @@ export class Connection {
   }
 
   /**
-   * Waits until no other tab has this turn. The browser ends a turn if its holder dies, and sw.js ends a holder that is frozen.
+   * Waits until no other tab has this turn. The browser ends a turn if its holder dies, and the service worker ends a holder that is frozen.
    * @param {string} turn
    * @returns {Promise<() => void>} a function that ends the turn
    */

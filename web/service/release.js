@@ -4,16 +4,22 @@
 // checked against its hash, and is used only if all of it arrived. The old release serves until
 // then, and until its last tab closes or the member asks for the new one.
 
-const release = { id: "", files: {} }; // filled in by web.New
+import { download, forgetDownload } from "../static/common/download.js";
 
 const cachePrefix = `tallyline ${registration.scope} `;
-const cacheName = cachePrefix + release.id;
+export const cacheName = cachePrefix + release.id;
 
+/** Fetches the files that the cache lacks, so that each try goes on from the last. */
 async function install() {
-  const requests = Object.entries(release.files).map(
-    ([path, integrity]) => new Request(path, { integrity, cache: "no-cache" }),
-  );
-  await (await caches.open(cacheName)).addAll(requests); // all or nothing
+  const cache = await caches.open(cacheName);
+  const lacks = async (/** @type {string} */ path) => !(await cache.match(path, { ignoreVary: true }));
+  const small = Object.entries(release.files).filter(([path]) => path !== "wallet.wasm");
+  const fetched = await Promise.allSettled(small.map(async ([path, integrity]) => (await lacks(path)) && cache.add(new Request(path, { integrity, cache: "no-cache" }))));
+  for (const one of fetched) if (one.status === "rejected") throw one.reason;
+  if (await lacks("wallet.wasm")) {
+    await cache.put("wallet.wasm", new Response(await download(registration.scope, release.program), { headers: { "Content-Type": "application/wasm" } }));
+  }
+  await forgetDownload(registration.scope);
   if (!(await isWhole())) throw new Error("the cache was deleted meanwhile");
 }
 
@@ -37,14 +43,21 @@ const mend = () => (mending ??= install().then(() => true, () => false).finally(
 const isOurs = (url) => Object.keys(release.files).some((path) => new URL(path, location.href).pathname === new URL(url).pathname);
 
 /**
+ * Returns the name of the wallet that a tab shows, if it shows one.
+ * @param {string} url
+ */
+export function walletOf(url) {
+  const isWallet = ["", "index.html"].some((page) => url.split(/[?#]/)[0] === registration.scope + page);
+  return isWallet ? (new URL(url).searchParams.get("wallet") ?? "main") : undefined;
+}
+
+/**
  * A phone may freeze a tab that is out of view while it has its turn at the wallet's storage. Taking the turn from it
  * would let it write when it thaws. So it is loaded afresh, which to the storage is the same as a crash.
  */
 async function clearWayFor(asker) {
-  const wallet = (url) => new URL(url).searchParams.get("wallet") ?? "main";
-  const isWallet = (url) => ["", "index.html"].some((page) => url.split(/[?#]/)[0] === registration.scope + page);
   for (const tab of await clients.matchAll({ type: "window" })) {
-    if (tab.id === asker.id || tab.visibilityState === "visible" || !isWallet(tab.url) || wallet(tab.url) !== wallet(asker.url)) continue;
+    if (tab.id === asker.id || tab.visibilityState === "visible" || walletOf(tab.url) !== walletOf(asker.url)) continue;
     tab.navigate(tab.url.split("#")[0]).catch(() => {}); // it may have closed
   }
 }
