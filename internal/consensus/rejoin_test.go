@@ -133,13 +133,15 @@ func TestLong_ANodeComesBackFromAnyDiskWhileTwoPeersLie(t *testing.T) {
 }
 
 func TestLong_ANodeThatLostItsVotesSitsOutTheHeightInFlight(t *testing.T) {
-	for _, kind := range []string{"empty", "old"} {
+	for _, kind := range []string{"empty", "old", "distrusted"} {
 		t.Run(kind+" disk", func(t *testing.T) {
 			c := committee.New(t, 4)
 			back := c.Nodes[0]
 			lost := copyOf(t, back.Config.Dir)
 			if kind == "empty" {
 				lost = t.TempDir()
+			} else if kind == "distrusted" {
+				require.NoError(t, consensus.Distrust(lost, back.ID()))
 			}
 			committee.Start(c.Nodes...)
 			inFlight := committee.Sequence(c.Nodes...).Height + 1
