@@ -60,6 +60,8 @@ type Health struct {
 	Lacking uint64 `json:"lacking_blocks,omitzero"`
 	// Damaged says that it has found blocks of its archive damaged or deleted, and has yet to mend them.
 	Damaged bool `json:"damaged,omitzero"`
+	// LacksHandover says that it knows of a handover whose block is not in its archive.
+	LacksHandover bool `json:"lacks_handover,omitzero"`
 	// Syncs counts those applied since this node started, through any node.
 	Syncs uint64 `json:"syncs"`
 	// Spends counts all that the ledger has confirmed.
