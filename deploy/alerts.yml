@@ -100,6 +100,20 @@ groups:
         annotations:
           summary: The certificate for browsers is missing or has under a day left. Without it no wallet can reach this node.
 
+      - alert: WebAddressDown
+        expr: max_over_time(tallyline_web_up[5m]) == 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.node }} does not answer at its web address, so wallets cannot reach it."
+
+      - alert: WebQuorumLost
+        expr: sum without (node) (max_over_time(tallyline_web_up[2m])) < max_over_time(tallyline_quorum[2m])
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Fewer than a quorum of nodes answer at their web addresses. Wallets and the console need that many.
+
       - alert: DiskFilling
         expr: >-
           tallyline_disk_free_bytes < 0.1 * tallyline_disk_size_bytes

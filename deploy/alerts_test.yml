@@ -331,6 +331,30 @@ tests:
             exp_annotations:
               summary: The certificate for browsers is missing or has under a day left. Without it no wallet can reach this node.
 
+  - name: a dead web address warns, and too few live ones page
+    interval: 1m
+    input_series:
+      - {series: 'tallyline_web_up{node="a"}', values: '1x60'}
+      - {series: 'tallyline_web_up{node="b"}', values: '1x20 0 1x39'}
+      - {series: 'tallyline_web_up{node="c"}', values: '1x30 0x30'}
+      - {series: 'tallyline_web_up{node="d"}', values: '1x10 0x50'}
+      - {series: tallyline_quorum, values: '3x60'}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: WebAddressDown, exp_alerts: []}
+      - eval_time: 25m
+        alertname: WebAddressDown
+        exp_alerts:
+          - exp_labels: {severity: warn, node: d}
+            exp_annotations:
+              summary: d does not answer at its web address, so wallets cannot reach it.
+      - {eval_time: 25m, alertname: WebQuorumLost, exp_alerts: []}
+      - eval_time: 37m
+        alertname: WebQuorumLost
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Fewer than a quorum of nodes answer at their web addresses. Wallets and the console need that many.
+
   - name: a disk is filling once less than a tenth is free
     interval: 1m
     input_series:

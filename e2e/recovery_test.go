@@ -258,6 +258,7 @@ func TestLong_AStewardWhoHasSeenALostHandoverIsToldThatTheNodesLackIt(t *testing
 	w.says(string(out), `"old_epoch"`, "do not know of the handover that began epoch 1")
 	w.says(w.operate(1, "tallyline-node freeze --dir nodes/0 1").Message, "If a handover is lost")
 	w.operateAll("freeze --dir nodes/%d 0")
+	w.equal("whole archives", w.awaitAllFrozen().WholeArchives, 0)
 	w.says(w.refused("unavailable", "committee recover STEWARD --accept-loss --draft loss.json --timeout 3s").Message, "the handover that began epoch 1 is not known", "If a handover is lost")
 }
 
@@ -284,6 +285,7 @@ func TestLong_AStewardIsToldOfALostHandoverThatTheNodesHaveHeardOf(t *testing.T)
 		return !strings.Contains(said, "no answer") && !strings.Contains(said, "not frozen") && !strings.Contains(said, "not known")
 	})
 	w.says(said, "fetching blocks", "If a handover is lost")
+	w.eventually("no archive to be called whole", func() bool { return w.awaitAllFrozen().WholeArchives == 0 })
 }
 
 func TestLong_AGrantLifetimeOfAMillisecondCanBePutRight(t *testing.T) {

@@ -32,6 +32,9 @@ func (s *committeeStatus) judge(f int, now time.Time) {
 	if len(behind) > f {
 		s.warn(`%q do not know of the handover that began epoch %d. If that lasts, read "If a handover is lost" in the runbook.`, behind, s.Epoch)
 	}
+	if lacking := those(s.Nodes, func(n nodeStatus) bool { return n.LacksHandover }); len(lacking) > f {
+		s.warn(`%d archives lack the block of the handover that began epoch %d. If that lasts, read "If a handover is lost" in the runbook.`, len(lacking), s.Epoch)
+	}
 	if len(unconfirmed) > 0 {
 		s.warn("%q vote, but syncs through them are not confirmed in time. Look for slow disks, slow or broken links, and wrong clocks.", unconfirmed)
 	}
@@ -47,8 +50,28 @@ func (s *committeeStatus) judge(f int, now time.Time) {
 			s.warn("the clock of %s is %s its peers'.", n.Name, offBy(n.ClockSkew.Std()))
 		}
 	}
+	s.judgeWeb()
 	s.judgeRebuilds()
 	s.judgeTime(now)
+}
+
+// judgeWeb counts the web addresses that answer, and warns of the others.
+func (s *committeeStatus) judgeWeb() {
+	for _, n := range s.Nodes {
+		if n.WebProblem == "" && n.Web != "" {
+			s.WebAnswering++
+		} else if n.WebProblem != "" && n.State != unreachable {
+			s.warn("wallets cannot reach %s at %q: %q.", n.Name, n.Web, n.WebProblem)
+		}
+	}
+	if s.hasWeb() && s.WebAnswering < s.Quorum && s.Spare >= 0 {
+		s.warn("wallets and the console need %d web addresses that answer, and have %d.", s.Quorum, s.WebAnswering)
+	}
+}
+
+// hasWeb reports whether the committee serves browsers at all.
+func (s *committeeStatus) hasWeb() bool {
+	return slices.ContainsFunc(s.Nodes, func(n nodeStatus) bool { return n.Web != "" })
 }
 
 // judgeRebuilds tells how far each node that is being rebuilt has come, and counts the whole archives.
@@ -69,7 +92,9 @@ func (s *committeeStatus) judgeRebuilds() {
 			s.Spare--
 		}
 	}
-	s.WholeArchives = len(those(s.Nodes, func(n nodeStatus) bool { return n.IsWhole() && n.State != lying && n.State != earlier }))
+	s.WholeArchives = len(those(s.Nodes, func(n nodeStatus) bool {
+		return n.IsWhole() && n.State != lying && n.Epoch >= s.Epoch && !n.LacksHandover
+	}))
 	if s.WholeArchives <= s.Quorum && slices.ContainsFunc(s.Nodes, func(n nodeStatus) bool { return n.Lacking > 0 || n.Damaged || n.Snapshot != nil }) {
 		s.warn("only %d archives are whole. Empty no other node until more are.", s.WholeArchives)
 	}

@@ -44,6 +44,18 @@ func TestNodesAreSpareOnlyIfAnyOfThemCouldStop(t *testing.T) {
 				n[i].Intact, n[i].Damaged = true, i < 2
 			}
 		}, 2, "only 5 archives are whole"},
+		"a web address is dead": {func(n []nodeStatus) {
+			for i := range n {
+				n[i].Web = "https://" + n[i].Name
+			}
+			n[1].WebProblem = "refused"
+		}, 2, `wallets cannot reach b at "https://b"`},
+		"too few have web addresses": {func(n []nodeStatus) { n[0].Web = "https://a" }, 2, "need 5 web addresses that answer, and have 1"},
+		"all lack a handover": {func(n []nodeStatus) {
+			for i := range n {
+				n[i].LacksHandover = true
+			}
+		}, 2, "If a handover is lost"},
 		"all build their index": {func(n []nodeStatus) {
 			for i := range n {
 				n[i].Indexing = true

@@ -17,6 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/health"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/protocol"
@@ -41,9 +42,11 @@ type committeeStatus struct {
 	// Spare is how many may yet stop, whichever they are. It is negative if there is no quorum.
 	Voting int `json:"voting"`
 	Spare  int `json:"spare"`
-	// WholeArchives counts the nodes that say they have every block.
-	WholeArchives int          `json:"whole_archives"`
-	Nodes         []nodeStatus `json:"nodes"`
+	// WholeArchives counts the nodes that say they have every block, and that have the latest handover's.
+	WholeArchives int `json:"whole_archives"`
+	// WebAnswering counts the nodes that answered at their addresses for browsers.
+	WebAnswering int          `json:"web_answering"`
+	Nodes        []nodeStatus `json:"nodes"`
 	// Warnings are what an operator should look into, even with nodes to spare.
 	Warnings []string `json:"warnings"`
 }
@@ -56,6 +59,9 @@ type nodeStatus struct {
 	Time    protocol.Time `json:"time"`
 	Millis  int64         `json:"answer_ms"`
 	Problem string        `json:"problem,omitempty"`
+	// Web is its address for browsers, if it has one, and WebProblem says why that did not answer.
+	Web        string `json:"web,omitempty"`
+	WebProblem string `json:"web_problem,omitempty"`
 
 	roster *protocol.Roster
 }
@@ -71,7 +77,10 @@ func statusCommand() *cobra.Command {
 Heights are proved by certificates; the rest is each node's own word, unless more than
 f others contradict it. A node is ready only if it votes and its trial commands are
 confirmed. The exit status is 1 if fewer than a quorum are ready, unless the rest of a
-quorum vote and lack only links that syncs can do without.`,
+quorum vote and lack only links that syncs can do without.
+
+It also calls each node's web address, as a wallet does, and warns of any that does not
+answer or whose certificate this machine does not accept.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
 			roster, err := knownRoster(dir, charter)
@@ -114,7 +123,12 @@ func survey(ctx context.Context, roster *protocol.Roster, timeout time.Duration)
 		asking.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
+			web := make(chan error, 1)
+			go func() { web <- health.CallWeb(ctx, member, roster.Epoch()) }()
 			status.Nodes[i] = askNode(ctx, transport, roster, member)
+			if err := <-web; err != nil {
+				status.Nodes[i].WebProblem = err.Error()
+			}
 		})
 	}
 	asking.Wait()
@@ -130,7 +144,7 @@ func survey(ctx context.Context, roster *protocol.Roster, timeout time.Duration)
 func askNode(ctx context.Context, transport client.Transport, roster *protocol.Roster, member protocol.Node) nodeStatus {
 	start := time.Now()
 	reply, err := transport.Status(ctx, member, roster.Epoch())
-	status := nodeStatus{Name: member.Name, Address: member.API, Millis: time.Since(start).Milliseconds()}
+	status := nodeStatus{Name: member.Name, Address: member.API, Web: member.Web, Millis: time.Since(start).Milliseconds()}
 	if reply.Health == "" && err != nil {
 		status.State, status.Problem = unreachable, err.Error()
 	} else if err := status.read(reply, roster); err != nil {
@@ -184,4 +198,7 @@ func (s committeeStatus) Text(w io.Writer) {
 		fmt.Fprintf(w, " %d to spare.", s.Spare)
 	}
 	fmt.Fprintf(w, "\n%d of %d archives are whole.\n", s.WholeArchives, len(s.Nodes))
+	if s.hasWeb() {
+		fmt.Fprintf(w, "%d of %d nodes answer at their web addresses.\n", s.WebAnswering, len(s.Nodes))
+	}
 }

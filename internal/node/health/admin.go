@@ -52,7 +52,7 @@ func (m *Monitor) addGauges() {
 		func() float64 { return float64(m.Replica.Store.DamageMet()) })
 	factory.NewGauge(prometheus.GaugeOpts{Name: "build_rules", Help: "The newest version of the rules that this node's build supports.",
 		ConstLabels: prometheus.Labels{"build": m.Build}}).Set(protocol.NewestRules)
-	m.Metrics.Registry.MustRegister(peerGauges{m.Health, m.Members, m.Mesh})
+	m.Metrics.Registry.MustRegister(peerGauges{m.Health, m.Members, m.Mesh}, newWebGauges(m.Members.Roster))
 	gauge := func(name, help string, value func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
 	}

@@ -70,12 +70,13 @@ func stallAfter(committee *protocol.Committee) time.Duration {
 // Health returns what the node says of itself.
 func (m *Monitor) Health() api.Health {
 	roster := m.Members.Roster()
-	applied, _ := m.Replica.Progress()
+	applied, loaded := m.Replica.Progress()
 	health := api.Health{
 		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules, WebCertificate: m.Web.Health(),
 		Applied: applied, Certified: m.Replica.Certified(),
 		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(), Indexing: m.Replica.Store.Reindexing(),
 		Snapshot: (*api.Snapshot)(m.Rejoiner.Transfer()), Lacking: m.Replica.Store.Lacking(), Damaged: m.Replica.Store.IsDamaged(),
+		LacksHandover: loaded && m.Replica.Tip().Epoch < roster.Epoch(),
 	}
 	if health.Indexing {
 		health.Indexed = m.Replica.Store.History.Height()

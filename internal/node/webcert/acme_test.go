@@ -119,14 +119,14 @@ func (a *authority) open(t *testing.T, config *tls.Config) {
 func TestACertificateIsObtainedKeptAndRenewedWhenDue(t *testing.T) {
 	a, config := newAuthority(t)
 	dir := t.TempDir() + "/acme"
-	k := fixture.Must(Open(config, dir, quiet))
+	k := fixture.Must(Open(config, dir, named, quiet))
 	require.True(t, k.Health().Overdue)
 	a.open(t, k.TLS())
 	a.set(func() { a.gone = 61 * day })
 	for _, want := range []int64{1, 2, 2} {
 		require.NoError(t, k.refresh(t.Context()))
 		require.Equal(t, want, served(k))
-		require.Equal(t, want, served(fixture.Must(Open(config, dir, quiet))), "after a restart")
+		require.Equal(t, want, served(fixture.Must(Open(config, dir, named, quiet))), "after a restart")
 		require.False(t, k.Health().Overdue)
 		a.set(func() { a.gone = 59 * day })
 		require.NoError(t, os.Chtimes(k.validatedFile(), time.Time{}, time.Now().Add(-validationGap)))
@@ -151,7 +151,7 @@ func TestAFailedValidationSaysWhyAndIsNotRepeatedSoonEvenAfterARestart(t *testin
 	for _, want := range []string{"a firewall is in the way", "waiting before asking", "waiting before asking"} {
 		ctx, stop := context.WithCancel(t.Context())
 		log := &stopper{stop: stop}
-		fixture.Must(Open(config, dir, slog.New(slog.NewTextHandler(log, nil)))).Run(ctx)
+		fixture.Must(Open(config, dir, named, slog.New(slog.NewTextHandler(log, nil)))).Run(ctx)
 		require.Contains(t, log.line, want)
 	}
 	a.set(func() { require.EqualValues(t, 1, a.validations) })
@@ -165,7 +165,7 @@ func TestACertificateThatRelease1ObtainedIsServed(t *testing.T) {
 	a.open(t, old.TLSConfig())
 	a.set(func() { a.gone = day })
 	fixture.Must(old.GetCertificate(&tls.ClientHelloInfo{ServerName: host, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}}))
-	k := fixture.Must(Open(config, dir, quiet))
+	k := fixture.Must(Open(config, dir, named, quiet))
 	require.NoError(t, k.refresh(t.Context()))
 	require.EqualValues(t, 1, served(k))
 	require.Equal(t, old.Client.Key.Public(), fixture.Must(k.signIn(t.Context())).Key.Public())

@@ -32,7 +32,8 @@ const (
 // The nil Keeper is that of a port which speaks plain HTTP.
 type Keeper struct {
 	config home.WebCertificate
-	dir    string // for what the authority gives
+	dir    string        // for what the authority gives
+	host   func() string // the name by which browsers call the node now, or "" if the committee has none for it
 	log    *slog.Logger
 
 	current   atomic.Pointer[tls.Certificate]
@@ -40,8 +41,8 @@ type Keeper struct {
 }
 
 // Open checks a configuration, and loads the certificate that it has so far.
-func Open(c home.WebCertificate, dir string, log *slog.Logger) (*Keeper, error) {
-	k := &Keeper{config: c, dir: dir, log: log}
+func Open(c home.WebCertificate, dir string, host func() string, log *slog.Logger) (*Keeper, error) {
+	k := &Keeper{config: c, dir: dir, host: host, log: log}
 	switch {
 	case c == home.WebCertificate{}:
 		return nil, nil
@@ -51,9 +52,11 @@ func Open(c home.WebCertificate, dir string, log *slog.Logger) (*Keeper, error) 
 		}
 		return k, nil
 	case c.ACMEHost == "" && c.CertFile != "" && c.KeyFile != "":
-		if err := k.readFiles(); err != nil {
+		pair, err := tls.LoadX509KeyPair(c.CertFile, c.KeyFile)
+		if err != nil {
 			return nil, protocol.Errorf("bad_config", "the web certificate: %v; give PEM files that the node's user can read", err)
 		}
+		k.current.Store(&pair)
 		return k, nil
 	}
 	return nil, protocol.Errorf("bad_config", "web_certificate takes either cert_file and key_file, or acme_host")
@@ -66,22 +69,31 @@ func Check(c home.WebCertificate, host string) error {
 	} else if c.CertFile == "" {
 		return nil
 	}
-	k, err := Open(c, "", nil)
+	k, err := Open(c, "", func() string { return host }, nil)
 	if err != nil {
 		return err
 	}
-	leaf := k.current.Load().Leaf
-	if err := leaf.VerifyHostname(host); err != nil {
-		return protocol.Errorf("bad_config", "browsers would refuse %s: %v", c.CertFile, err)
-	} else if time.Now().After(leaf.NotAfter) {
-		return protocol.Errorf("bad_config", "%s expired on %s; renew it", c.CertFile, leaf.NotAfter.Format(time.DateOnly))
+	return k.faultOf(k.current.Load())
+}
+
+// faultOf says why browsers would refuse a certificate from the files, or is nil.
+func (k *Keeper) faultOf(c *tls.Certificate) error {
+	host := k.host()
+	if err := c.Leaf.VerifyHostname(host); err != nil && host != "" {
+		return protocol.Errorf("bad_config", "browsers would refuse %s: %v", k.config.CertFile, err)
+	} else if time.Now().After(c.Leaf.NotAfter) {
+		return protocol.Errorf("bad_config", "%s expired on %s; renew it", k.config.CertFile, c.Leaf.NotAfter.Format(time.DateOnly))
 	}
 	return nil
 }
 
+// readFiles serves what is in the files now, unless that would replace a good certificate with a faulty one.
 func (k *Keeper) readFiles() error {
 	pair, err := tls.LoadX509KeyPair(k.config.CertFile, k.config.KeyFile)
-	if err == nil {
+	if err != nil {
+		return err
+	}
+	if err = k.faultOf(&pair); err == nil || k.faultOf(k.current.Load()) != nil {
 		k.current.Store(&pair)
 	}
 	return err

@@ -23,6 +23,8 @@ import (
 
 const host, day = "mill.test", 24 * time.Hour
 
+func named() string { return host }
+
 var quiet = slog.New(slog.DiscardHandler)
 
 // certify makes a certificate that lasts 90 days, of which some are gone.
@@ -51,7 +53,7 @@ func served(k *Keeper) int64 {
 func TestARenewalIsServedWithoutARestartAndABadOneIsNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
-		k := fixture.Must(Open(issue(t, dir, 1, true), "", quiet))
+		k := fixture.Must(Open(issue(t, dir, 1, true), "", named, quiet))
 		go k.Run(t.Context())
 		for _, step := range []struct {
 			serial  int64
@@ -66,11 +68,33 @@ func TestARenewalIsServedWithoutARestartAndABadOneIsNot(t *testing.T) {
 	})
 }
 
+func TestARenewalThatBrowsersWouldRefuseDoesNotReplaceAGoodCertificate(t *testing.T) {
+	for fault, template := range map[string]x509.Certificate{
+		"not mill.test": {DNSNames: []string{"www.test"}, NotAfter: time.Now().Add(day)},
+		"expired":       {DNSNames: []string{host}, NotAfter: time.Now().Add(-day)},
+	} {
+		dir, calledBy := t.TempDir(), host
+		files := issue(t, dir, 1, true)
+		k := fixture.Must(Open(files, "", func() string { return calledBy }, quiet))
+		key, text, _ := newKey()
+		template.SerialNumber = big.NewInt(2)
+		renewed := fixture.Must(x509.CreateCertificate(rand.Reader, &template, &template, key.Public(), key))
+		require.NoError(t, os.WriteFile(files.CertFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: renewed}), 0o600))
+		require.NoError(t, os.WriteFile(files.KeyFile, text, 0o600))
+		require.ErrorContains(t, k.refresh(t.Context()), fault)
+		require.EqualValues(t, 1, served(k))
+
+		calledBy = "www.test" // The stewards have changed the node's address.
+		_ = k.refresh(t.Context())
+		require.EqualValues(t, 2, served(k))
+	}
+}
+
 func TestACertificateThatIsNotRenewedIsOverdueWeeksAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log strings.Builder
 		files := issue(t, t.TempDir(), 1, true)
-		k := fixture.Must(Open(files, "", slog.New(slog.NewTextHandler(&log, nil))))
+		k := fixture.Must(Open(files, "", named, slog.New(slog.NewTextHandler(&log, nil))))
 		time.Sleep(68 * day)
 		require.False(t, k.Health().Overdue)
 		time.Sleep(2 * day)
@@ -88,7 +112,7 @@ func TestACertificateThatIsNotRenewedIsOverdueWeeksAhead(t *testing.T) {
 
 func TestAMuddledConfigurationIsRefused(t *testing.T) {
 	for _, c := range []home.WebCertificate{{CertFile: "a"}, {CertFile: "absent", KeyFile: "absent"}, {ACMEHost: "h", KeyFile: "k"}, {ACMEDirectory: "d"}} {
-		_, err := Open(c, "", quiet)
+		_, err := Open(c, "", named, quiet)
 		fixture.WantCode(t, err, "bad_config")
 	}
 	files := issue(t, t.TempDir(), 1, true)
