@@ -18,15 +18,19 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// thawCoop copies what the programs of release 2.0.0 left of a cooperative. make.sh.txt, beside it, says what they did.
-func thawCoop(t *testing.T) *world {
+// eachCoop tests a copy of what each release's programs left of a cooperative. make.sh.txt, beside it, says what they did.
+func eachCoop(t *testing.T, test func(*world)) {
 	t.Parallel()
-	w := &world{T: t, work: t.TempDir(), Committee: new(local.Committee)}
-	w.check(os.CopyFS(w.work, os.DirFS(frozenDir+"/version2/coop")))
-	for _, key := range []string{"node/node", "backup/node", "mirror/mirror", "steward", "clerk", "bookkeeper"} {
-		w.check(os.Chmod(w.path(key+".key"), 0o600))
+	for _, f := range []frozen{version2, version3} {
+		t.Run(f.name, func(t *testing.T) {
+			w := &world{T: t, work: t.TempDir(), Committee: new(local.Committee)}
+			w.check(os.CopyFS(w.work, os.DirFS(f.dir+"/coop")))
+			for _, key := range []string{"node/node", "backup/node", "mirror/mirror", "steward", "clerk", "bookkeeper"} {
+				w.check(os.Chmod(w.path(key+".key"), 0o600))
+			}
+			test(w)
+		})
 	}
-	return w
 }
 
 // wantAudit checks that a folder has what the release found in another. An index may be passed over, since a node can make it again.
@@ -39,8 +43,9 @@ func (w *world) wantAudit(dir, like string) {
 	w.equal("the audit of "+dir, found, want)
 }
 
-func TestFrozenBackupAndMirrorOfVersion2AreAuditedAndRestored(t *testing.T) {
-	w := thawCoop(t)
+func TestFrozenBackupAndMirrorAreAuditedAndRestored(t *testing.T) { eachCoop(t, auditAndRestore) }
+
+func auditAndRestore(w *world) {
 	for _, dir := range []string{"node", "backup", "mirror"} {
 		w.wantAudit(dir, dir)
 	}
@@ -53,18 +58,19 @@ func TestFrozenBackupAndMirrorOfVersion2AreAuditedAndRestored(t *testing.T) {
 	w.wantAudit("backup", "node")
 }
 
+func TestFrozenCoopKeepsItsLentKeysAndFinishesItsMove(t *testing.T) { eachCoop(t, finishMove) }
+
 // The ledger goes on at the time at which it was frozen, or its orders and invitations would have expired.
-func TestFrozenCoopOfVersion2KeepsItsLentKeysAndFinishesItsMove(t *testing.T) {
-	w := thawCoop(t)
+func finishMove(w *world) {
 	node := fixture.Must(home.Open(w.path("node")))
 	roster, stored := fixture.Must(membership.LoadRoster(node)), openStore(node)
 	defer stored.Close()
 	verifiers := verifiersOf(node, roster)
-	l := fixture.Must(stored.Load(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers}))
+	l := fixture.Must(stored.Load(w.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers}))
 	carryOut := func(order *protocol.Order) []protocol.Posting {
 		verified := fixture.Must(fixture.Must(verifiers(roster.Epoch())).Verify(protocol.Command{Order: order}.Encode(roster.Ledger)))
 		applied := l.Apply(l.Height()+1, l.Time()+1, []*protocol.Verified{verified})
-		require.Equal(t, protocol.OK, applied.Results[0].Code)
+		require.Equal(w, protocol.OK, applied.Results[0].Code)
 		return applied.Postings
 	}
 

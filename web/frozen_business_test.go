@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,7 +25,32 @@ import (
 // businessData is where readFrozen finds the shop and the mill that release 2.0.0 kept.
 const businessData = "../version2/business/"
 
-// The accounts of that ledger.
+// A business is the shop and the mill that one release kept. The later story has all of the earlier one.
+type business struct {
+	data  string
+	rules int
+	// What comes of settling all that was left open.
+	confirmed  []string
+	shop, mill protocol.Amount
+}
+
+const shopOfVersion2 = 9_00 + 5_00 + 1_50 + 6_00 + 2_50 - 45_00 - 1_00 - 24_00 - 41_00 - 3_30
+
+func eachBusiness(t *testing.T, test func(*testing.T, business)) {
+	t.Parallel()
+	for _, b := range []business{
+		{businessData, 2, []string{"accepted", "unshown"}, shopOfVersion2, -6_20},
+		{"../version3/business/", 3, []string{"accepted", "unshown", "discounted while unsettled"},
+			shopOfVersion2 + (10_00 - 2_00) + (10_00 - 1_00) + (4_00 - 3_00) + (10_00 - 3_00) + 8_00 + 3_00 + (5_00 - 50), -6_20 + (10_00 - 2_00) + (4_00 - 3_00)},
+	} {
+		t.Run(fmt.Sprint("version ", b.rules), func(t *testing.T) {
+			t.Parallel()
+			test(t, b)
+		})
+	}
+}
+
+// The accounts of those ledgers.
 const (
 	frozenShop protocol.AccountID = iota + 1
 	frozenAna
@@ -59,12 +86,13 @@ func withKeysOf(model, value any) any {
 	return value
 }
 
-func TestFrozenShopOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
-	t.Parallel()
-	l, ctx, dir := replayLedger(t, businessData+"ledger", 2), t.Context(), t.TempDir()
-	require.NoError(t, os.CopyFS(dir, os.DirFS("../testdata/frozen/version2/business/shop")))
+func TestFrozenShopOpensWholeAndGoesOnTrading(t *testing.T) { eachBusiness(t, reopenShop) }
+
+func reopenShop(t *testing.T, b business) {
+	l, ctx, dir := replayLedger(t, b.data+"ledger", b.rules), t.Context(), t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS(filepath.Join("../testdata/frozen/wallets", b.data, "shop"))))
 	var said object
-	readFrozen(t, businessData+"shop", &said)
+	readFrozen(t, b.data+"shop", &said)
 	var shop members.Account
 	for range 2 {
 		home := struct{ device.Home }{folder.Open(dir)} // hides the stamp, by which the device would know that it is a copy
@@ -106,8 +134,8 @@ func TestFrozenShopOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
 			confirmed = append(confirmed, e.Data.(*sales.Issued).ID)
 		}
 	}
-	require.ElementsMatch(t, []string{"accepted", "unshown"}, confirmed)
-	require.EqualValues(t, 9_00+5_00+1_50+6_00+2_50-45_00-1_00-24_00-41_00-3_30, l.Account(frozenShop).Balance)
+	require.ElementsMatch(t, b.confirmed, confirmed)
+	require.Equal(t, b.shop, l.Account(frozenShop).Balance)
 }
 
 // restoreStores puts every database back as it was dumped.
@@ -143,15 +171,16 @@ const harmACopy = `async (harm) => {
 	return inRange(Number(copy)).length ? old + " old pages" : "no such copy";
 }`
 
-func TestLong_FrozenWalletOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
-	t.Parallel()
+func TestLong_FrozenWalletOpensWholeAndGoesOnTrading(t *testing.T) { eachBusiness(t, reopenMill) }
+
+func reopenMill(t *testing.T, b business) {
 	var mill struct {
 		Databases json.RawMessage
 		Shown     map[string]object
 	}
-	readFrozen(t, businessData+"mill", &mill)
+	readFrozen(t, b.data+"mill", &mill)
 	delete(mill.Shown["view"], "expires") // it moves with the clock
-	l, phone := replayLedger(t, businessData+"ledger", 2), browsertest.NewBrowser(t)
+	l, phone := replayLedger(t, b.data+"ledger", b.rules), browsertest.NewBrowser(t)
 	site := l.serve(t)
 	page := phone.Open(site.Origin + "/icon.svg")
 	page.Until("the old records", restoreStores, string(mill.Databases))
@@ -171,6 +200,10 @@ func TestLong_FrozenWalletOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
 		wantAllOf(t, mill.Shown["bills"], call("unpaidBills", object{}))
 		wantAllOf(t, mill.Shown["found"], call("search", object{"limit": 9999}))
 	}
+	if takings, said := mill.Shown["takings"]; said {
+		midnight := l.Now().Truncate(24 * time.Hour)
+		wantAllOf(t, takings, call("takings", object{"from": midnight.UnixMilli(), "to": midnight.Add(24 * time.Hour).UnixMilli()}))
+	}
 	require.EqualValues(t, sales.AlreadyReceived, call("receive", object{"text": l.texts["the mill's receipt"]})["code"])
 	require.EqualValues(t, 8_00, call("readRequest", object{"text": l.texts["Ana's bill for the mill"]})["earlier"])
 
@@ -180,7 +213,7 @@ func TestLong_FrozenWalletOfVersion2OpensWholeAndGoesOnTrading(t *testing.T) {
 		await (await import("/wallet/sync.js")).sync({ handIn: true });
 		return (await import("/wallet/state.js")).state.unconfirmed === 0;
 	}`)
-	require.Equal(t, "-6.20 76.00", fmt.Sprint(l.Account(frozenMill).Balance, " ", l.Account(frozenLandlord).Balance))
+	require.Equal(t, []protocol.Amount{b.mill, 76_00}, []protocol.Amount{l.Account(frozenMill).Balance, l.Account(frozenLandlord).Balance})
 }
 
 func TestLong_FrozenWalletOfVersion2OutlastsAFullDiskAndAKillInAndAfterEachWrite(t *testing.T) {
