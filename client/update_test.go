@@ -26,6 +26,11 @@ type watcher struct {
 	see func(*protocol.Query)
 }
 
+// Connect shows so good a line that only the nodes' limits bound a query.
+func (watcher) Connect(context.Context, protocol.Node) (time.Duration, error) {
+	return time.Millisecond, nil
+}
+
 func (w watcher) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
 	w.mu.Lock()
 	w.see(fixture.Must(protocol.VerifyQuery(w.Founding.Ledger, query)))
