@@ -142,6 +142,7 @@ func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {
 		return raw, nil
 	}
 	l.count("false_answers", 1)
+	raw, _ = protocol.Inflate(raw)
 	answer, _ := protocol.DecodeAnswer(raw)
 	answer.Body = falseBody(q, answer)
 	for i, v := range answer.Votes {
