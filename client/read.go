@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"iter"
 	"slices"
+	"sync/atomic"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
@@ -22,6 +23,7 @@ type Reader struct {
 	free     bool           // any recent height will do, so a stale one is not asked for again
 	moving   bool           // a height that is too old is given up for a higher one
 	enrolled bool           // the key is a device's
+	came     *atomic.Int32  // if set, it is told how many bytes an answer took on its way
 	early    *early         // if set, one node's answer is already on its way
 }
 
@@ -146,11 +148,17 @@ func (r Reader) update(ctx context.Context, q protocol.Query) (u witnessed, err 
 	return u, err
 }
 
+// A verifier checks the encoded answer to a query, and decodes it.
+type verifier[T any] = func(*protocol.Roster, *protocol.Query, []byte) (T, error)
+
 // read returns the first answer that verifies. If the query has expired, it learns the ledger's time and asks again.
-func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*protocol.Roster, *protocol.Query, []byte) (T, error)) (answer T, err error) {
+func read[T any](ctx context.Context, r Reader, q protocol.Query, verify verifier[T]) (answer T, err error) {
 	c := r.client
 	q.Key, q.Alone = protocol.PublicKeyOf(r.key), r.node != nil
-	q.LongTexts = q.Kind.HasTexts() && c.Roster().Committee().Rules >= 2
+	if q.LongTexts = q.Kind.HasTexts() && c.Roster().Committee().Rules >= 2; q.Kind.HasLines() {
+		q.Only = protocol.OrDeflated
+	}
+	verify = inflating(r, verify)
 	call := func(ctx context.Context, node protocol.Node) (answer T, _ string, err error) {
 		q := q
 		q.Node, q.Time = node.Key, c.ledgerTime()
@@ -194,6 +202,22 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*p
 	}
 }
 
+// inflating has verify see an answer as nodes have signed it.
+func inflating[T any](r Reader, verify verifier[T]) verifier[T] {
+	return func(roster *protocol.Roster, q *protocol.Query, raw []byte) (answer T, err error) {
+		signed := raw
+		if q.MayDeflate() {
+			if signed, err = protocol.Inflate(raw); err != nil {
+				return answer, err
+			}
+		}
+		if answer, err = verify(roster, q, signed); err == nil && r.came != nil {
+			r.came.Store(int32(len(raw)))
+		}
+		return answer, err
+	}
+}
+
 // askOne asks one node, and waits for it while it is busy or behind.
 func askOne[T any](ctx context.Context, c *Client, node int, q question[T]) (none T, _ error) {
 	nodes := c.Roster().Committee().Nodes
@@ -201,7 +225,7 @@ func askOne[T any](ctx context.Context, c *Client, node int, q question[T]) (non
 		return none, protocol.Errorf(protocol.Malformed, "there is no node %d; the committee has nodes 0 to %d", node, len(nodes)-1)
 	}
 	answer, err := askAmong(ctx, c, q, &protocol.Committee{Nodes: nodes[node:][:1]}, func() bool { return true })
-	if protocol.CodeOf(err) == protocol.Unavailable {
+	if protocol.CodeOf(err) == protocol.Unavailable && err != ErrResize {
 		refusal := protocol.Errorf(protocol.Unavailable, "node %d did not answer; try again later, or ask another", node)
 		err = undecidedError{refusal: refusal, cause: ctx.Err()}
 	}
@@ -259,16 +283,15 @@ func (r Reader) Proof(ctx context.Context, device protocol.DeviceID) (*protocol.
 }
 
 // Statement yields an account's history, fetching pages as they are needed. Of
-// q it uses Account, and if they are set Newest, Limit (a page's size) and Cursor.
+// q it uses Account, and if they are set Newest, Limit (the most in a page) and Cursor.
 func (r Reader) Statement(ctx context.Context, q protocol.Query) iter.Seq2[protocol.Line, error] {
 	return paged(q, func(q *protocol.Query) ([]protocol.Line, bool, error) {
-		q.Kind = protocol.QueryStatement
-		page, err := field(ctx, r, q, func(v *protocol.View) *protocol.Statement { return v.Statement })
+		view, err := r.page(ctx, q)
 		if err != nil {
 			return nil, false, err
 		}
-		q.Cursor = page.Next
-		return page.Entries, len(page.Next) > 0, nil
+		q.Cursor = view.Statement.Next
+		return view.Statement.Entries, len(q.Cursor) > 0, nil
 	})
 }
 

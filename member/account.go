@@ -29,6 +29,8 @@ type Summary struct {
 	Since protocol.Time
 	// Standing has the device's standing orders.
 	Standing []sales.Standing
+	// Catching says how far it has got, if it Lacks.
+	Catching *sales.Catching
 }
 
 // Summary needs no network.
@@ -39,8 +41,19 @@ func (a Account) Summary() (Summary, error) {
 	}
 	return device.FromTable(a.Device, func(t *sales.Table) Summary {
 		heard := t.LastHeard()
-		return Summary{heard, t.Balance(heard), t.Arriving, t.Lacks(), t.Behind != 0, t.Floor.At, orders}
+		return Summary{heard, t.Balance(heard), t.Arriving, t.Lacks(), t.Behind != 0, t.Floor.At, orders, t.Catching()}
 	})
+}
+
+// A Lag says what a device lacks of the account's history. It is zero if the device has all that its last sync told of.
+type Lag struct {
+	Behind  bool            `json:"behind,omitzero"`
+	History *sales.Catching `json:"history,omitzero"` // nil if only the newest lines may be missing
+}
+
+// Lag needs no network.
+func (a Account) Lag() (Lag, error) {
+	return device.Peek(a.Device, func(t *sales.Table) Lag { return Lag{t.Behind != 0 || t.Lacks(), t.Catching()} })
 }
 
 // NameOf returns an account's attested name, or "" if the device has not heard it.
@@ -51,22 +64,28 @@ func (a Account) NameOf(account protocol.AccountID) string {
 
 func (a Account) edit(work func(*sales.Table)) error { return a.Device.Edit(work) }
 
-// oldPages bounds how long one Sync spends on the history from before the device's first.
-const oldPages = 5
+// oldLines bounds how much one Sync fetches of the history from before the device's first.
+const oldLines = 10_000
 
 // Sync is all that needs signal: it carries out a plan, such as client.PlanSync makes, and then fetches lines until the device has all that has happened since its last sync.
 func (a Account) Sync(ctx context.Context, c *client.Client, plan client.Plan) (client.Exchanged, error) {
 	r, err := a.Exchange(ctx, c, plan)
-	for old := 0; err == nil && old < oldPages && r.Lines > 0 && r.Account != nil && r.Quiet; {
-		var lacks, news bool
+	for recent := -1; err == nil && r.Lines > 0 && r.Account != nil && r.Quiet; {
+		var catching *sales.Catching
+		var news bool
 		unread := a.Device.Table(func(t *sales.Table) error {
-			lacks, news = t.Lacks(), t.LacksNews()
+			catching, news = t.Catching(), t.LacksNews()
 			return nil
 		})
-		if unread != nil || !lacks {
+		if unread != nil || catching == nil {
 			return r, unread
-		} else if !news {
-			old++
+		} else if !news && recent < 0 {
+			recent = catching.Fetched // the rest are old
+		} else if !news && catching.Fetched-recent >= oldLines {
+			break
+		}
+		if plan.Filling != nil {
+			plan.Filling(*catching)
 		}
 		var paid []sales.PaidBill
 		paid, err = c.Fill(ctx, a.Device)

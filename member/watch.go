@@ -25,7 +25,7 @@ const (
 // KeepUp syncs until ctx ends: whenever wake says that the device has paid or taken a receipt, and now and then
 // for a refill and its standing orders. It calls synced after each try. The device can be used all the while.
 func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struct{}, synced func(error)) {
-	var soonest, routine time.Time
+	var soonest, routine, read time.Time
 	regained := time.Now() // when the budget will be whole
 	refillDue := func() time.Time {
 		if s, _ := a.Device.Status(); s.Saved > s.Confirmed { // a sync meets the same error
@@ -33,19 +33,26 @@ func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struc
 		}
 		return routine
 	}
+	refilled := func(client.Synced) {
+		ahead := max(0, time.Until(regained)) + steadyGap
+		regained = time.Now().Add(ahead)
+		soonest, routine = time.Now().Add(max(refillGap, ahead-quickRefills*steadyGap)), time.Now().Add(about(refillEvery))
+	}
 	for pause := readGap; ctx.Err() == nil; {
 		plan := client.PlanSync(a.Device, client.ForNews)
 		plan.Till, plan.ReceiptsOnly = true, time.Now().Before(refillDue())
+		plan.Refilled, plan.Awaited = refilled, func() bool { return time.Now().After(refillDue()) }
+		if s, _ := a.Device.Status(); plan.ReceiptsOnly && s.Waiting > 0 && time.Since(read) < longestRest {
+			plan.Lines = 0 // Hear fetches the lines that these receipts bring.
+		}
 		next := time.Now().Add(readGap)
 		step, cancel := client.Patiently(ctx, stepPatience)
 		r, err := a.Exchange(step, c, plan)
 		a.AfterSync(step, c, &r)
 		if cancel(); ctx.Err() != nil {
 			return
-		} else if synced(err); r.Refilled {
-			ahead := max(0, time.Until(regained)) + steadyGap
-			regained = time.Now().Add(ahead)
-			soonest, routine = time.Now().Add(max(refillGap, ahead-quickRefills*steadyGap)), time.Now().Add(about(refillEvery))
+		} else if synced(err); r.Account != nil {
+			read = time.Now()
 		}
 		if err != nil {
 			pause, routine = min(2*pause, longestRetry), time.Time{} // only a refill finds out that the ledger has been rolled back

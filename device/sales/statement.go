@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"time"
 
 	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -52,6 +53,27 @@ func (s *Statement) walk(c *codec.Codec) {
 
 // Lacks reports whether there are older lines still to be fetched.
 func (s Statement) Lacks() bool { return len(s.Gaps) > 0 }
+
+// A Catching says how far the table has got with the lines that it lacks. Nobody knows how many are left, since nodes do not count them.
+type Catching struct {
+	Fetched int `json:"lines_fetched"` // since it last lacked none
+	// BackTo is when the last of them was confirmed. They come newest first.
+	BackTo time.Time `json:"back_to"`
+}
+
+var fetchedKey = []byte(string(theMemos) + "lines fetched")
+
+// Catching returns nil unless the table Lacks lines.
+func (t *Table) Catching() *Catching {
+	if !t.Lacks() {
+		return nil
+	}
+	c := &Catching{BackTo: t.Gaps[0].reached.At.Std().UTC().Truncate(time.Second)}
+	t.read(fetchedKey, c.walk)
+	return c
+}
+
+func (c *Catching) walk(to *codec.Codec) { codec.Number(to, &c.Fetched) }
 
 // HasSince reports whether the table has every line from a time on, up to Top.
 func (s Statement) HasSince(at protocol.Time) bool {
@@ -201,6 +223,12 @@ func (t *Table) Fill(asked Gap, p Page, next []byte) []PaidBill {
 	}
 	paid = append(paid, t.release()...)
 	t.Tidy()
+	if c := t.Catching(); c != nil {
+		c.Fetched += len(p.Lines)
+		t.write(fetchedKey, c.walk)
+	} else {
+		t.store.Delete(fetchedKey)
+	}
 	return paid
 }
 

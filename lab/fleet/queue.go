@@ -26,6 +26,7 @@ type errand struct {
 	waiter      *client.Client
 
 	turn, done chan struct{}
+	awaited    chan struct{} // closed once another is in the queue behind it
 	// The rest may be read once done is closed.
 	outcome            tally.Outcome // of the whole, though the sync counts as done from its refill
 	spends             int           // how many it got confirmed
@@ -36,6 +37,15 @@ type errand struct {
 func (e *errand) serves(other *errand) bool {
 	return e.action == workload.Sync && other.action == workload.Sync &&
 		!e.unplanned && !e.limited && !other.limited && slices.Equal(e.reach, other.reach)
+}
+
+func (e *errand) isAwaited() bool {
+	select {
+	case <-e.awaited:
+		return true
+	default:
+		return false
+	}
 }
 
 // A queue lets a device run one errand at a time. Its head is under way.
@@ -55,9 +65,11 @@ func (q *queue) join(e *errand) *errand {
 			return q.errands[i]
 		}
 	}
-	e.turn, e.done = make(chan struct{}), make(chan struct{})
+	e.turn, e.done, e.awaited = make(chan struct{}), make(chan struct{}), make(chan struct{})
 	if q.errands = append(q.errands, e); len(q.errands) == 1 {
 		close(e.turn)
+	} else {
+		close(q.errands[len(q.errands)-2].awaited)
 	}
 	return e
 }

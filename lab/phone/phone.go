@@ -88,12 +88,13 @@ type Wish struct {
 	Keeps             *client.Appointment
 	Refilled          func(client.Synced)
 	Informed          func()
+	Awaited           func() bool
 }
 
 // Synced is what a sync brought.
 type Synced struct {
 	client.Exchanged
-	Fills bool // a wallet would now call Fill, with a new client
+	Fills bool // a wallet would now call Fill
 }
 
 // Sync does all that a wallet does with signal.
@@ -105,20 +106,21 @@ func (p *Phone) Sync(ctx context.Context, c *client.Client, wish Wish) (s Synced
 		why = client.Returning
 	}
 	plan := client.PlanSync(p.Device, why)
-	plan.Keeps, plan.Refilled, plan.Informed = wish.Keeps, wish.Refilled, wish.Informed
+	plan.Keeps, plan.Refilled, plan.Informed, plan.Awaited = wish.Keeps, wish.Refilled, wish.Informed, wish.Awaited
 	known, _ := p.Statement() // no sync fails for want of it
 	s.Exchanged, err = c.Exchange(ctx, p.Device, plan)
 	s.Fills = err == nil && known.Lacks() && s.Quiet && !s.Crowded
 	return s, err
 }
 
-// Fill fetches all of the statement that the phone lacks, as a wallet does that is left alone.
-func (p *Phone) Fill(ctx context.Context, c *client.Client) error {
-	for {
+// Fill fetches what the phone lacks of the statement, as a wallet does that is left alone, until another sync is awaited.
+func (p *Phone) Fill(ctx context.Context, c *client.Client, awaited func() bool) error {
+	for !awaited() {
 		if known, err := p.Statement(); err != nil || !known.Lacks() {
 			return err
 		} else if _, err := c.Fill(ctx, p.Device); err != nil {
 			return err
 		}
 	}
+	return nil
 }

@@ -99,8 +99,9 @@ func asLab(p *phone) player {
 			if !wish.Returning {
 				last.Appointment = nil
 			}
-			if last = fixture.Must(own.Sync(ctx, newClient(), lab.Wish{HandIn: wish.HandIn, Returning: wish.Returning, Keeps: last.Appointment})); last.Fills {
-				require.NoError(p.t, own.Fill(ctx, newClient()))
+			c := newClient()
+			if last = fixture.Must(own.Sync(ctx, c, lab.Wish{HandIn: wish.HandIn, Returning: wish.Returning, Keeps: last.Appointment})); last.Fills {
+				require.NoError(p.t, own.Fill(ctx, c, func() bool { return false }))
 			}
 		},
 		pay: func(till *phone, amount protocol.Amount, requested, shown bool) string {
@@ -137,6 +138,7 @@ func outage(t *testing.T, as func(*phone) player) []string {
 	}
 	till.take(as(gone).pay(stall, 3_00, true, true))
 	buyer.use(nil)
+	tap.polled.Store(false) // A wallet looks for signal before some payments, which the lab's devices are known not to have.
 	payer.sync(SyncWish{})
 	till.sync(SyncWish{})
 	till.sync(SyncWish{Returning: true})

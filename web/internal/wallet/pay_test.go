@@ -271,7 +271,9 @@ func TestAReceiptThatWasDatedAheadIsNotNewWhenItsDateComes(t *testing.T) {
 	}
 	ahead.sync()
 	till.sync()
-	fixture.Must(till.FillHistory(t.Context(), None{}))
+	for till.view().HistoryLacks {
+		fixture.Must(till.FillHistory(t.Context(), None{}))
+	}
 	n.Pass(2 * day)
 	require.Equal(t, device.WrongTill, till.take(receipt, &fare).Pending)
 }

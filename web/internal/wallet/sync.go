@@ -54,6 +54,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 			wish.keeps = last
 		}
 		r, err := w.refresh(ctx, c, wish)
+		w.filling.Store(nil)
 		w.diary.replace(r.Appointment, nil)
 		w.noteHandshake(book.Handshake)
 		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComesBack: r.Appointment != nil, Quiet: r.Quiet && !r.Crowded, Near: c.Served().Web}
@@ -65,7 +66,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 // refresh syncs the device, and keeps what it hears of the account.
 func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (client.Exchanged, error) {
 	plan := client.PlanSync(w.device, wish.reason())
-	plan.Keeps = wish.keeps
+	plan.Keeps, plan.Awaited = wish.keeps, c.Hurried
 	strangers := w.strangers()
 	r, err := w.own.Exchange(ctx, c, plan)
 	w.own.AfterSync(ctx, c, &r)
@@ -81,7 +82,11 @@ func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (
 // FillHistory fetches one page of what the wallet lacks of the statement, if it lacks any.
 func (w *Wallet) FillHistory(ctx context.Context, _ None) (None, error) {
 	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		if last := cmp.Or(w.filling.Load(), w.syncing.Load()); last != nil {
+			c.GoOnFrom(last)
+		}
 		_, err := c.Fill(ctx, w.device)
+		w.filling.Store(c)
 		return err
 	})
 }

@@ -61,6 +61,8 @@ type View struct {
 	Unreadable protocol.Code `json:"unreadable"`
 	// HistoryLacks says that older payments are still to be fetched, with FillHistory.
 	HistoryLacks bool `json:"historyLacks"`
+	// HistoryProgress says how far that has got.
+	HistoryProgress *sales.Catching `json:"historyProgress,omitzero"`
 	// HistoryBehind says that the newest payments may be missing, until a Sync reads them.
 	HistoryBehind bool `json:"historyBehind"`
 }
@@ -97,7 +99,7 @@ func (w *Wallet) View(ctx context.Context, _ None) (View, error) {
 		v.Want = &status.Want
 	}
 	v.Balance, v.Arriving, v.Unreadable = summary.Balance, summary.Arriving, protocol.CodeOf(cmp.Or(summaryErr, paymentsErr))
-	v.Payments, v.HistoryLacks, v.HistoryBehind = payments, summary.Lacks, summary.Behind
+	v.Payments, v.HistoryLacks, v.HistoryBehind, v.HistoryProgress = payments, summary.Lacks, summary.Behind, summary.Catching
 	v.Standing = append([]sales.Standing{}, summary.Standing...)
 	return v, nil
 }

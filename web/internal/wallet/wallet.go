@@ -66,6 +66,7 @@ type Wallet struct {
 	recovery   *storage.Value[string] // see RecoveryList
 	experience client.Experience
 	syncing    atomic.Pointer[client.Client]
+	filling    atomic.Pointer[client.Client]      // that of the last page of history, if no sync has ended since
 	trouble    atomic.Value                       // a client.Trouble
 	paying     atomic.Pointer[context.CancelFunc] // of the latest payment
 	connected  atomic.Bool
