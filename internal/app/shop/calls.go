@@ -245,13 +245,14 @@ type status struct {
 	Waiting   int                `json:"receipts_waiting"`
 	Stopped   protocol.Code      `json:"stopped,omitzero"`
 	Notices   []device.Notice    `json:"notices,omitempty"`
-	lastSync
+	standing
 }
 
 func (s *Service) status(*call) (any, error) {
 	return inTurn(s.turns, func(a member.Account) (status, error) {
 		d, statusErr := a.Device.Status()
 		notices, err := a.Device.Notices()
-		return status{d.Account, d.Device, d.Saved, d.Confirmed, d.Remaining, d.Waiting, d.Stopped, notices, *s.lastSync.Load()}, cmp.Or(statusErr, err)
+		standing, _ := s.standing(a) // a damaged table must not hide the rest
+		return status{d.Account, d.Device, d.Saved, d.Confirmed, d.Remaining, d.Waiting, d.Stopped, notices, standing}, cmp.Or(statusErr, err)
 	})
 }

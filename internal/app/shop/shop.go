@@ -33,6 +33,7 @@ type Service struct {
 	news     bell          // there may be new events
 	showing  sync.Map      // of each receipt whose verdict is on its way, a channel that closes once it is told
 	lastSync atomic.Pointer[lastSync]
+	caughtUp atomic.Pointer[time.Time] // the At of the last sync whose lines have all come
 }
 
 type lastSync struct {
@@ -44,14 +45,16 @@ type lastSync struct {
 func New(config Config) (*Service, error) {
 	s := &Service{Config: config, own: member.Account{Device: config.Device}, turns: newTurns(), wake: make(chan struct{}, 1)}
 	s.lastSync.Store(new(lastSync))
+	s.caughtUp.Store(new(time.Time))
 	return s, s.own.Listen(s.Webhook != nil)
 }
 
 // Run keeps the device in sync, and sends webhooks. End ctx only after the last request has been answered.
 func (s *Service) Run(ctx context.Context) {
 	var jobs sync.WaitGroup
-	jobs.Go(func() { s.own.KeepUp(ctx, s.Client, s.wake, s.synced) })
-	jobs.Go(func() { s.own.Hear(ctx, s.Client, s.news.ring) })
+	// The first sync brings the news itself, and its refill has the line alone.
+	hear := sync.OnceFunc(func() { jobs.Go(func() { s.own.Hear(ctx, s.Client, s.heard) }) })
+	jobs.Go(func() { s.own.KeepUp(ctx, s.Client, s.wake, func(err error) { s.synced(err); hear() }) })
 	if s.Webhook != nil {
 		jobs.Go(func() { s.deliver(ctx) })
 	}
@@ -70,7 +73,29 @@ func (s *Service) synced(err error) {
 	} else if now.Failure != was.Failure {
 		slog.Info("the device has synced again")
 	}
+	s.heard()
+}
+
+func (s *Service) heard() {
+	_, _ = s.standing(s.own) // the status meets the same error
 	s.news.ring()
+}
+
+// A standing is how well the device keeps up.
+type standing struct {
+	lastSync
+	member.Lag
+}
+
+// standing counts a sync only once the device has all the lines that it told of.
+func (s *Service) standing(own member.Account) (standing, error) {
+	last := *s.lastSync.Load()
+	lag, err := own.Lag()
+	if err == nil && !lag.Behind {
+		s.caughtUp.Store(new(last.At))
+	}
+	last.At = *s.caughtUp.Load()
+	return standing{last, lag}, err
 }
 
 // changed follows a payment or a receipt.
