@@ -8,6 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
@@ -16,6 +17,8 @@ import (
 // refresh syncs the session's device, and keeps what it hears of the account in the device's folder.
 func (s *session) refresh(why client.Reason, keeps *client.Appointment) (client.Exchanged, error) {
 	plan := client.Plan{Why: why, Keeps: keeps, Lines: recentPayments, Till: true, Card: true, Behind: showBacklog()}
+	show := showLines()
+	plan.Filling = func(c sales.Catching) { show(c.Fetched, c.BackTo) }
 	r, err := member.Account{Device: s.device}.Sync(s.ctx, s.Client, plan)
 	if !r.Refilled {
 		err = withBacklog(err, s.device)

@@ -130,6 +130,7 @@ type payments struct {
 	Overpaid []sales.OpenBill  `json:"overpaid,omitempty"`
 	Paid     []sales.PaidBill  `json:"bills_paid,omitempty"`
 	Behind   bool              `json:"behind,omitzero"` // as in member.Summary
+	History  *sales.Catching   `json:"history,omitzero"`
 	notices
 	device protocol.DeviceID
 	lost   bool
@@ -145,7 +146,8 @@ func paymentsCommand() *cobra.Command {
 		made, madeErr := d.Payments()
 		p := payments{Made: orEmpty(made), notices: noticesOf(d), device: d.Identity().Device}
 		open, err := device.FromTable(d, func(t *sales.Table) []sales.OpenBill {
-			p.Received, p.Paid, p.Behind = orEmpty(spelt(t.Receipts())), t.PaidBills(), t.Behind != 0
+			p.Received, p.Paid = orEmpty(spelt(t.Receipts())), t.PaidBills()
+			p.Behind, p.History = t.Behind != 0 || t.LacksNews(), t.Catching()
 			return t.OpenBills()
 		})
 		status, _ := d.Status() // only for the wording
@@ -175,6 +177,8 @@ func orEmpty[T any](list []T) []T {
 func (p payments) Text(w io.Writer) {
 	if p.lost {
 		fmt.Fprintln(w, "This device is lost or retired, so it is no longer told of the account's payments.")
+	} else if p.History != nil {
+		printCatching(w, p.History)
 	} else if p.Behind {
 		fmt.Fprintln(w, "History incomplete: the newest payments may be missing, so a paid bill may seem owed, and one paid twice may not show. `tallyline sync --hand-in` fetches them.")
 	}

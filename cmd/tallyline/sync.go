@@ -78,8 +78,10 @@ func syncCommand() *cobra.Command {
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)
 		}
 		bills, standing := untold(cmd, own, r.Bills, standing)
+		lag, _ := own.Lag() // the sync met the same error
+		lag.Behind = err != nil || lag.History != nil
 		result := syncResult{
-			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: bills, Standing: standing, Behind: err != nil,
+			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: bills, Standing: standing, Lag: lag,
 			Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil && !r.Account.SalesOnly {
@@ -152,16 +154,16 @@ func surrenderCommand() *cobra.Command {
 
 type syncResult struct {
 	status
-	Refusal  protocol.Code       `json:"refill_refused,omitzero"`
-	Paid     []device.Received   `json:"receipts_paid,omitempty"`
-	Refused  []device.Received   `json:"receipts_refused,omitempty"`
-	Bills    []sales.PaidBill    `json:"bills_paid,omitempty"`
-	Standing []member.Instalment `json:"standing_paid,omitempty"`
-	Behind   bool                `json:"behind,omitzero"` // it could not fetch or store all its news
-	HandedIn int                 `json:"handed_in,omitzero"`
-	ComeBack int                 `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
-	Balance  *protocol.Amount    `json:"balance,omitzero"`     // the account's, if signal lasted
-	tiedUp   protocol.Amount     // if no other device has credit to give back
+	member.Lag                     // Behind says that it could not fetch or store all its news
+	Refusal    protocol.Code       `json:"refill_refused,omitzero"`
+	Paid       []device.Received   `json:"receipts_paid,omitempty"`
+	Refused    []device.Received   `json:"receipts_refused,omitempty"`
+	Bills      []sales.PaidBill    `json:"bills_paid,omitempty"`
+	Standing   []member.Instalment `json:"standing_paid,omitempty"`
+	HandedIn   int                 `json:"handed_in,omitzero"`
+	ComeBack   int                 `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
+	Balance    *protocol.Amount    `json:"balance,omitzero"`     // the account's, if signal lasted
+	tiedUp     protocol.Amount     // if no other device has credit to give back
 }
 
 func (r syncResult) Text(w io.Writer) {
@@ -187,6 +189,7 @@ func (r syncResult) Text(w io.Writer) {
 		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(count, "receipt"), sum)
 	}
 	printPaidBills(w, r.Bills)
+	printCatching(w, r.History)
 	for _, one := range r.Standing {
 		fmt.Fprintf(w, "Paid %s to %s, as entry %d, for the standing order %q of %s.\n", one.Amount, accountName(one.To), one.Seq, one.ID, one.Day)
 	}

@@ -2,6 +2,7 @@
 package export
 
 import (
+	"cmp"
 	"io"
 	"iter"
 	"time"
@@ -13,8 +14,11 @@ import (
 // WriteCSV writes a header and a row for each line. An amount is negative if it left the account.
 func WriteCSV(w io.Writer, account protocol.AccountID, lines iter.Seq2[protocol.Line, error]) error {
 	out := table.NewWriter(w, "time", "kind", "from", "to", "amount", "reference", "device", "seq", "refund_of", "height", "confirmed")
+	some := false
 	for line, err := range lines {
-		if err != nil {
+		if err != nil && some {
+			return cmp.Or(out.Flush(), err) // so that the caller can go on after the last line
+		} else if some = true; err != nil {
 			return err
 		}
 		out.Row(time.Unix(line.Time, 0), line.Kind, line.From, line.To, Change(account, line), line.Spelt().Ref, line.Device, line.Seq, line.Refund, line.Height, line.Confirmed.Std())
