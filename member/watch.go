@@ -15,6 +15,8 @@ const (
 	refillGap, refillEvery = 2 * time.Second, 5 * time.Minute
 	// A device regains the bytes of a refill in under steadyGap. It slows to that pace once it is quickRefills ahead.
 	steadyGap, quickRefills = 6 * time.Second, 100
+	// Between two reads of the news, history has the line for about historyShare times as long as one took.
+	historyShare = 8
 	// askAgainAfter is for receipts that did not settle.
 	askAgainAfter = 15 * time.Second
 	// stepPatience is how long the committee may leave one step unanswered before the device is said to have no signal.
@@ -73,7 +75,7 @@ func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struc
 func (a Account) Hear(ctx context.Context, c *client.Client, heard func()) {
 	for pause := readGap; ctx.Err() == nil; {
 		next := time.Now().Add(readGap)
-		if err := a.hearOnce(ctx, c); err != nil {
+		if err := a.hearOnce(ctx, c, heard); err != nil {
 			pause = min(2*pause, longestRetry)
 			next = next.Add(about(pause)) // which has passed, if it waited in vain
 		} else {
@@ -84,8 +86,8 @@ func (a Account) Hear(ctx context.Context, c *client.Client, heard func()) {
 	}
 }
 
-// hearOnce fetches only one page of what the statement lacks, so that a long history holds up no news either.
-func (a Account) hearOnce(ctx context.Context, c *client.Client) error {
+// hearOnce fetches only a few pages of what the statement lacks, so that a long history holds up no news either.
+func (a Account) hearOnce(ctx context.Context, c *client.Client, heard func()) error {
 	known, err := a.Device.Statement()
 	if err == nil && !known.Lacks() && known.Behind == 0 {
 		wait, cancel := context.WithTimeout(ctx, longestRest)
@@ -94,11 +96,17 @@ func (a Account) hearOnce(ctx context.Context, c *client.Client) error {
 	}
 	ctx, cancel := client.Patiently(ctx, stepPatience)
 	defer cancel()
+	began := time.Now()
 	if err == nil {
 		err = c.ReadNews(ctx, a.Device)
 	}
-	if err == nil {
-		_, err = c.Fill(ctx, a.Device)
+	for until := time.Now().Add(min(historyShare*time.Since(began), stepPatience)); err == nil; heard() {
+		if _, err = c.Fill(ctx, a.Device); err == nil {
+			known, err = a.Device.Statement()
+		}
+		if !known.Lacks() || time.Now().After(until) {
+			break
+		}
 	}
 	return err
 }
