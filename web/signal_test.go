@@ -2,7 +2,11 @@ package web_test
 
 import (
 	"net/http"
+	"slices"
+	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client/wire"
 )
@@ -57,4 +61,30 @@ func TestLong_AnAmountToCarryIsShownToTakeEffectHoweverLateItsSyncEnds(t *testin
 	ada.See("Your choice takes effect")
 	close(released)
 	ada.See("This device now has", "Set to 70.00")
+}
+
+func TestLong_ARoutineSyncIsOneRequest(t *testing.T) {
+	c := up(t)
+	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
+	ada.pay(payee, "3.00", "")
+	ada.Press("Done")
+	ada.allConfirmed()
+	var mu sync.Mutex
+	var methods []wire.Method
+	ada.phone.Network.Tamper(func(r *http.Request, sent, body []byte) []byte {
+		if mu.Lock(); r.URL.Path == wire.Path {
+			methods = append(methods, request(sent).Method)
+		}
+		mu.Unlock()
+		return body
+	})
+	// A node that is slow on a busy machine is sent copies, so not every sync will do.
+	for syncs, once := 0, false; !once; syncs++ {
+		require.Less(t, syncs, 100)
+		ada.Eval(`async () => { await (await import("/wallet/sync.js")).sync() }`)
+		mu.Lock()
+		once, methods = slices.Equal(methods, []wire.Method{wire.Visit}), nil
+		mu.Unlock()
+	}
+	ada.See("Up to date")
 }
