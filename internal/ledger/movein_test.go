@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -217,15 +216,82 @@ func TestAnOldNumberIsFoundWithOrWithoutItsZeros(t *testing.T) {
 	}
 }
 
+var couple = []p.Opening{{Name: "Ada", Limit: 100, Balance: -50}, {Name: "Ben", Limit: 100, Balance: 50}}
+
 func TestUndoingAMoveLeavesNoDebtsOfDues(t *testing.T) {
-	if knownbug.Shown(t, 2905, "the undone account has -0.10") {
-		return
+	for rules, want := range map[int]p.Amount{3: -10, 4: 0} {
+		underVersion(t, rules)
+		w := newWorld(t)
+		ada := w.order(partsOf(1, couple...)[0]).Account
+		bystander := w.order(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Cy", Limit: 100}}}).Account
+		w.order(p.Action{Kind: p.ChargeDues, Amount: 10})
+		w.apply()
+		equal(t, w.view(bystander).Balance, -10)
+		w.restart()
+		equal(t, w.order(p.Action{Kind: p.UndoMove}).Code, p.OK)
+		w.apply()
+		equal(t, w.view(ada).Balance, want)
+		equal(t, w.overview().DuesOwed, 0)
+		equal(t, w.overview().Funds, 10-want)
 	}
-	w := newWorld(t)
-	ada := w.order(partsOf(1, p.Opening{Name: "Ada", Limit: 100, Balance: -50}, p.Opening{Name: "Ben", Balance: 50})[0]).Account
+}
+
+func TestTheDuesOfAMoveWaitUntilItIsSettled(t *testing.T) {
+	w, parts := newWorld(t), partsOf(1, couple...)
+	ada := w.order(parts[0]).Account
 	w.order(p.Action{Kind: p.ChargeDues, Amount: 10})
-	equal(t, w.order(p.Action{Kind: p.UndoMove}).Code, p.OK)
-	if has := w.view(ada).Balance; has != 0 {
-		t.Errorf("the undone account has %s", has)
+	w.apply()
+	equal(t, w.view(ada).Balance, -50)
+	ben := w.order(parts[1]).Account
+	w.apply()
+	equal(t, [2]p.Amount{w.view(ada).Balance, w.view(ben).Balance}, [2]p.Amount{-60, 50})
+}
+
+func TestAListIsRefusedIfAnotherHasComeSinceItWasChecked(t *testing.T) {
+	for rules, want := range map[int]p.Code{3: p.OK, 4: p.Superseded} {
+		underVersion(t, rules)
+		w, checked := newWorld(t), func(w *world, parts []p.Action) (orders [][]byte) {
+			for _, part := range parts {
+				orders = append(orders, coop.OrderAfter(w.Point(), part, w.now+60_000))
+			}
+			return orders
+		}
+		sorted := partsUnder("sorted", 1, couple[1], couple[0])
+		stalled := checked(w, sorted)
+		for _, order := range checked(w, partsUnder("valley", 1, couple...)) { // Its first part does not overtake its second.
+			equal(t, w.apply(order).Code, p.OK)
+		}
+		w.restart()
+		for _, order := range stalled {
+			equal(t, w.apply(order).Code, want)
+		}
+		for _, order := range checked(w, partsUnder("neighbours", 1, p.Opening{Limit: 7, Balance: -7}, p.Opening{Balance: 7})) {
+			equal(t, w.apply(order).Code, p.OK)
+		}
+	}
+}
+
+func TestAMoveThatBeganUnderEarlierRulesIsFinishedOrUndoneUnderVersion4(t *testing.T) {
+	for _, rules := range []int{2, 3} {
+		for _, isFinished := range []bool{false, true} {
+			underVersion(t, rules)
+			w, parts := newWorld(t), partsOf(1, couple...)
+			rest := coop.OrderAfter(w.Point(), parts[1], w.now+60_000)
+			ada := w.order(parts[0]).Account
+			for next := rules + 1; next <= 4; next++ {
+				committee := nextCommittee()
+				committee.Epoch, committee.Rules = uint32(next-rules), next
+				equal(t, w.order(p.Action{Kind: p.ChangeCommittee, Committee: committee}).Code, p.OK)
+				coop.Verifier.Rules = next
+				w.restart()
+			}
+			if isFinished {
+				equal(t, w.view(w.apply(rest).Account).Balance, 50)
+			} else {
+				equal(t, w.order(p.Action{Kind: p.UndoMove, Debts: []p.Debt{{Account: ada, Amount: 50}}}).Code, p.OK)
+				equal(t, w.view(ada).Balance, 0)
+			}
+			equal(t, w.overview().MovingIn, 0)
+		}
 	}
 }
