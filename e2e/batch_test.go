@@ -15,12 +15,12 @@ func TestABatchIsCheckedWholeAndPaidOnce(t *testing.T) {
 	w.do("sync --device office --want 10")
 	const pay = "pay --device office --batch wages.csv --id w03"
 	wages := fmt.Sprintf("Wages, week 3\r\n\r\nName;Account;Amount;Reference\r\nAna;%s;1.250,50;week 3\r\nBen;%s;20;\r\n", ana, ben)
-	for _, last := range []string{"Total;;1270,50;", "Cy;" + ben + ";-5;", "Cy;" + ben + ";0;", "Cy;" + ben + "1;5;", "Cy;" + ben + ";5;" + strings.Repeat("x", 999), "Cy;" + ben + ";5;n\xf3mina"} {
+	for _, last := range []string{"Total;;1270,00;", "Cy;" + ben + ";-5;", "Cy;" + ben + ";0;", "Cy;" + ben + "1;5;", "Cy;" + ben + ";5;" + strings.Repeat("x", 999), "Cy;" + ben + ";5;n\xf3mina"} {
 		w.write("wages.csv", wages+last)
 		w.says(w.refused("bad_csv", pay+" --fetch").Message, "line 6", "nothing was paid")
 		w.says(w.refused("bad_csv", pay+" --preview").Message, "line 6")
 	}
-	w.write("wages.csv", wages)
+	w.write("wages.csv", wages+"Total;;1270,50;")
 	w.refused("usage", "pay --device office --batch wages.csv")
 	w.refused("usage", pay+" %s 5", ana)
 	w.says(w.refused("over_grant", pay).Message, "1270.50", "--fetch")

@@ -185,8 +185,9 @@ func (w *world) read(name string) string {
 }
 
 // command splits a command line at spaces. CHARTER stands for the charter's
-// flag, and STEWARD for that and the steward's key.
+// flag, STEWARD for that and the steward's key, and FIGURES for those of its file of members.
 func (w *world) command(line string) *exec.Cmd {
+	line = w.withFigures(line)
 	line = strings.ReplaceAll(line, "STEWARD", "CHARTER --key "+w.StewardFile())
 	line = strings.ReplaceAll(line, "CHARTER", "--charter "+w.CharterFile())
 	cmd := exec.CommandContext(w.Context(), cmp.Or(w.cli, testbin.Path(w, "tallyline")), strings.Fields(line)...)

@@ -15,7 +15,7 @@ func TestLong_ImportThatIsKilledResumesAndOpensNoAccountTwice(t *testing.T) {
 	w.write("members.csv", membersCSV(members))
 	opened := func() int { return int(w.do("overview STEWARD").Accounts.(float64)) }
 
-	first := w.command("account import STEWARD members.csv")
+	first := w.command("account import STEWARD members.csv FIGURES")
 	w.check(first.Start())
 	w.eventually("the first accounts", func() bool { return opened() > 0 })
 	w.check(first.Process.Kill())
@@ -25,7 +25,7 @@ func TestLong_ImportThatIsKilledResumesAndOpensNoAccountTwice(t *testing.T) {
 	t.Logf("it was killed after %d of %d accounts", opened(), members)
 
 	for range 2 {
-		w.equal("imported", w.do("account import STEWARD members.csv").Accounts, members)
+		w.equal("imported", w.do("account import STEWARD members.csv FIGURES").Accounts, members)
 		w.equal("accounts in the ledger", opened(), members)
 	}
 	rows, err := csv.NewReader(strings.NewReader(w.read("members.import/accounts.csv"))).ReadAll()
@@ -37,7 +37,7 @@ func TestLong_ImportThatIsKilledResumesAndOpensNoAccountTwice(t *testing.T) {
 	}
 
 	w.write("members.csv", membersCSV(members+1))
-	w.refused("import_changed", "account import STEWARD members.csv")
+	w.refused("import_changed", "account import STEWARD members.csv FIGURES")
 }
 
 func TestOpeningThatTimesOutIsFinishedByRepeatingIt(t *testing.T) {
@@ -60,12 +60,12 @@ func TestImportChecksEveryLineFirstAndEnrolsDevices(t *testing.T) {
 	good := fmt.Sprintf("name,limit,devices\nImported Quay,80.00,%s\n", key)
 	for _, line := range []string{"Mill,lots,", ",5,", "Mill,5,abc", "Mill,5," + key + " " + key, "Mill,5", strings.Repeat("x", 65) + ",5,"} {
 		w.write("members.csv", good+line+"\n")
-		w.says(w.refused("bad_csv", "account import STEWARD members.csv").Message, "line 3")
+		w.says(w.refused("bad_csv", "account import STEWARD members.csv FIGURES").Message, "line 3")
 	}
 	w.equal("accounts after bad files", w.do("account list STEWARD imported").Accounts, "[]")
 
 	w.write("members.csv", good)
-	w.equal("devices", w.do("account import STEWARD members.csv").Devices, 1)
+	w.equal("devices", w.do("account import STEWARD members.csv FIGURES").Devices, 1)
 	account := strings.Split(w.read("members.import/accounts.csv"), ",")[4]
 	w.do("device join --device phone --account %s", account)
 	w.equal("its grant", w.do("sync --device phone --want 80.00").Remaining, 80_00)

@@ -112,9 +112,9 @@ func TestLong_ProposalsAreWithdrawnSignedOfflineAndEndWithTheirStewards(t *testi
 	w.refused("not_allowed", "order approve %s %s", asAda, fund)
 
 	w.write("members.csv", membersCSV(900))
-	members := w.do("account import %s members.csv --propose", asAda).Proposal
+	members := w.do("account import %s members.csv FIGURES --propose", asAda).Proposal
 	w.equal("the import", w.do("order approve %s %s", asBen, members).State, "done")
-	w.do("account import %s members.csv --propose", asAda)
+	w.do("account import %s members.csv FIGURES --propose", asAda)
 	w.equal("lines of accounts.csv", strings.Count(w.read("members.import/accounts.csv"), "\n"), 901)
 	w.equal("the accounts", fmt.Sprint(w.do("overview STEWARD").Accounts), "900")
 
@@ -143,10 +143,10 @@ func TestTheClerkOpensAccountsAloneUntilDismissed(t *testing.T) {
 	w.refused("beyond_clerk", "account open %s --name farm --limit 100.01 --recovery farm.key", asClerk)
 	w.do("account open %s --name farm --limit 100 --recovery farm.key", asClerk)
 	w.write("many.csv", membersCSV(4))
-	w.refused("beyond_clerk", "account import %s many.csv", asClerk)
+	w.refused("beyond_clerk", "account import %s many.csv FIGURES", asClerk)
 	w.write("few.csv", membersCSV(2))
-	w.do("account import %s few.csv", asClerk)
-	w.do("account import %s few.csv", asClerk)
+	w.do("account import %s few.csv FIGURES", asClerk)
+	w.do("account import %s few.csv FIGURES", asClerk)
 	w.says(w.text("order list STEWARD"), "may still open 1 account,")
 	w.refused("not_allowed", "overview %s", asClerk)
 	w.do("clerk dismiss %s --key ben.key", asAda)
@@ -177,9 +177,9 @@ func TestOrdersThatCouldFailApartAreNotTakenTogether(t *testing.T) {
 func TestNoWayOfFinishingAnImportSkipsTheCheckOfItsNames(t *testing.T) {
 	w := twoOfThree(t)
 	w.write("one.csv", "Name,Limit\nAna,1\n")
-	proposal := w.do("account import %s one.csv --propose", asAda).Proposal
+	proposal := w.do("account import %s one.csv FIGURES --propose", asAda).Proposal
 	w.write("two.csv", "Name,Limit\nBo,1\nCy,1\n")
-	w.refused("not_allowed", "account import %s two.csv", asAda)
+	w.refused("not_allowed", "account import %s two.csv FIGURES", asAda)
 	w.do("order sign %s two.import/orders.json", asBen)
 	for _, name := range []string{"Ana", "Bo"} {
 		w.do("account open %s --key ben.key --name %s --limit 1 --recovery %[2]s.key", asAda, name)
@@ -202,16 +202,16 @@ func TestAnImportThatWaitedForASignatureChecksItsNamesAgain(t *testing.T) {
 	w := twoOfThree(t)
 	for name, text := range map[string]string{"late": "Name,Limit\nAna,1\nBo,1\n", "other": "Name,Limit\nCy,1\nDi,1\n"} {
 		w.write(name+".csv", text)
-		w.refused("not_allowed", "account import %s %s.csv", asAda, name)
+		w.refused("not_allowed", "account import %s %s.csv FIGURES", asAda, name)
 		w.do("order sign %s %s.import/orders.json", asBen, name)
 	}
 	w.do("account open STEWARD --key ada.key --name Bo --limit 1 --recovery bo.key")
-	w.refused("duplicates", "account import %s late.csv", asAda)
+	w.refused("duplicates", "account import %s late.csv FIGURES", asAda)
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 1)
 
 	w.do("order submit STEWARD other.import/orders.json")
-	w.do("account import %s other.csv", asAda) // whose own accounts are no duplicates
-	w.do("account import %s late.csv --namesakes", asAda)
+	w.do("account import %s other.csv FIGURES", asAda) // whose own accounts are no duplicates
+	w.do("account import %s late.csv FIGURES --namesakes", asAda)
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 5)
 }
 
@@ -223,15 +223,15 @@ func TestAnImportChecksItsNamesAgainThoughItHasTheMembersOwnKeysOrAnOldResult(t 
 	w.write("own.csv", two)
 	w.write("old.csv", "Name,Limit\nCy,1\n")
 	for _, name := range []string{"own", "old"} {
-		w.refused("not_allowed", "account import %s %s.csv", asAda, name)
+		w.refused("not_allowed", "account import %s %s.csv FIGURES", asAda, name)
 		w.do("order sign %s %s.import/orders.json", asBen, name)
 	}
 	w.write("old.import/accounts.csv", "")
 	w.write("more.csv", two+line("Cy"))
-	w.do("account import STEWARD --key ada.key more.csv")
-	w.refused("duplicates", "account import %s own.csv", asAda)
-	w.refused("duplicates", "account import %s old.csv", asAda)
-	w.do("account import STEWARD --key ada.key more.csv")
+	w.do("account import STEWARD --key ada.key more.csv FIGURES")
+	w.refused("duplicates", "account import %s own.csv FIGURES", asAda)
+	w.refused("duplicates", "account import %s old.csv FIGURES", asAda)
+	w.do("account import STEWARD --key ada.key more.csv FIGURES")
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 3)
 }
 
@@ -242,17 +242,17 @@ func TestOnlyTheLedgerSaysWhetherAnImportOfMembersOwnKeysWasCarriedOut(t *testin
 	cut := line("Ana") + line("Bo")
 	for name, lines := range map[string]string{"cut": cut, "sent": line("Di") + line("Ed")} {
 		w.write(name+".csv", head+lines)
-		w.refused("not_allowed", "account import %s %s.csv", asAda, name)
+		w.refused("not_allowed", "account import %s %s.csv FIGURES", asAda, name)
 		w.do("order sign %s %s.import/orders.json", asBen, name)
 	}
 	w.do("order submit STEWARD sent.import/orders.json")
-	w.do("account import %s sent.csv", asAda)
+	w.do("account import %s sent.csv FIGURES", asAda)
 
 	// Whatever its folder says of earlier tries, none of them opened anything.
 	w.write("cut.import/plan.json", strings.Replace(w.read("cut.import/plan.json"), "{", `{"sent":true,`, 1))
 	w.write("more.csv", head+cut+line("Cy"))
-	w.do("account import STEWARD --key ada.key more.csv")
-	w.refused("duplicates", "account import STEWARD --key ada.key cut.csv")
+	w.do("account import STEWARD --key ada.key more.csv FIGURES")
+	w.refused("duplicates", "account import STEWARD --key ada.key cut.csv FIGURES")
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 5)
 }
 
@@ -267,8 +267,8 @@ func TestLong_AnImportThatTheClerkBeganCanBeProposed(t *testing.T) {
 	appoint(400)
 	for i, name := range []string{"first", "second"} {
 		w.write(name+".csv", membersCSV(500))
-		w.refused("not_allowed", "account import %s %s.csv --namesakes", asAda, name) // leaves a plan
-		w.refused("beyond_clerk", "account import %s %s.csv", asClerk, name)
+		w.refused("not_allowed", "account import %s %s.csv FIGURES --namesakes", asAda, name) // leaves a plan
+		w.refused("beyond_clerk", "account import %s %s.csv FIGURES", asClerk, name)
 		opened(fmt.Sprint(500 * i))
 
 		// As if the clerk had been cut off after the first order.
@@ -277,11 +277,11 @@ func TestLong_AnImportThatTheClerkBeganCanBeProposed(t *testing.T) {
 		w.do("order sign %s %s.json", asBen, name)
 		w.do("order submit CHARTER %s.json --namesakes", name)
 		if name == "first" {
-			proposal := w.do("account import %s first.csv --propose", asAda).Proposal
+			proposal := w.do("account import %s first.csv FIGURES --propose", asAda).Proposal
 			w.says(w.text("order list "+asBen), "waiting", "carried out: 1 of its 2 orders")
 			w.equal("approved", w.do("order approve STEWARD %s", proposal).State, "done")
 		} else {
-			w.do("account import %s second.csv", asClerk)
+			w.do("account import %s second.csv FIGURES", asClerk)
 		}
 		opened(fmt.Sprint(500 * (i + 1)))
 	}
@@ -289,7 +289,7 @@ func TestLong_AnImportThatTheClerkBeganCanBeProposed(t *testing.T) {
 
 func TestAWithdrawnImportIsMendedAndAFinishedOneGivesItsKeys(t *testing.T) {
 	w := twoOfThree(t)
-	const run = "account import " + asAda + " members.csv"
+	const run = "account import " + asAda + " members.csv FIGURES"
 	w.write("members.csv", "name,limit\nDee,10\nEd,9000\nFay,10\n")
 	for range 2 { // A withdrawn file can be proposed again, mended or not.
 		typo := w.do(run + " --propose")
@@ -309,11 +309,11 @@ func TestAnApproverReadsNamesAndRowsAndIsWarnedOfDuplicates(t *testing.T) {
 	for _, file := range []string{"adas.csv", "bens.csv"} {
 		w.write(file, "name,limit\nHal Ito,10\nEd Low,77\nIda Jo,100\n")
 	}
-	adas := w.do("account import %s adas.csv --propose", asAda).Proposal
+	adas := w.do("account import %s adas.csv FIGURES --propose", asAda).Proposal
 	w.says(w.text("order list %s %s --save adas.json", asBen, adas), "Ed Low", "77.00")
 	w.says(w.text("order show CHARTER adas.json"), "Ed Low", "77.00")
-	w.refused("duplicates", "account import %s bens.csv --propose", asBen)
-	bens := w.do("account import %s bens.csv --propose --namesakes", asBen).Proposal
+	w.refused("duplicates", "account import %s bens.csv FIGURES --propose", asBen)
+	bens := w.do("account import %s bens.csv FIGURES --propose --namesakes", asBen).Proposal
 	hal := w.do("order approve STEWARD %s", adas).Account
 	w.refused("duplicates", "order approve STEWARD %s", bens)
 	w.equal("different members after all", w.do("order approve STEWARD %s --namesakes", bens).State, "done")

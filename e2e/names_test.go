@@ -35,7 +35,7 @@ func TestLongNamesAreShownWholeOnRequestsReceiptsAndNews(t *testing.T) {
 		members += fmt.Sprintf("%s%03d,5\n", strings.Repeat("ที่", 61), i)
 	}
 	w.write("members.csv", members)
-	w.equal("imported", w.do("account import STEWARD members.csv").Accounts, 500)
+	w.equal("imported", w.do("account import STEWARD members.csv FIGURES").Accounts, 500)
 }
 
 func TestALongNameWaitsForVersion2OfTheRules(t *testing.T) {
@@ -43,10 +43,10 @@ func TestALongNameWaitsForVersion2OfTheRules(t *testing.T) {
 	open := "account open STEWARD --limit 1 --recovery member.key --name " + thaiName
 	w.write("members.csv", "name,limit\nAda,5\n"+russianName+",5\n")
 	w.says(w.refused("too_large", "%s", open).Message, "rules change --to 2")
-	w.says(w.refused("bad_csv", "account import STEWARD members.csv").Message, "line 3", "rules change --to 2")
+	w.says(w.refused("bad_csv", "account import STEWARD members.csv FIGURES").Message, "line 3", "rules change --to 2")
 	w.do("rules change STEWARD --to 2")
 	w.do("%s", open)
-	w.do("account import STEWARD members.csv")
+	w.do("account import STEWARD members.csv FIGURES")
 }
 
 func TestAPayerIsToldWhetherANumberHasANameAFewTimesADay(t *testing.T) {

@@ -256,8 +256,8 @@ func TestLong_AListOfLimitsIsNotSkippedOnAnOldRead(t *testing.T) {
 func TestAnImportThatAChangeOfStewardsCutsShortIsFinishedAndOpensNothingTwice(t *testing.T) {
 	w := twoOfThree(t)
 	w.write("members.csv", membersCSV(protocol.MaxOpenings+1))
-	w.do("account import %s members.csv --propose", asAda)
-	w.refused("not_allowed", "account import %s members.csv", asAda)
+	w.do("account import %s members.csv FIGURES --propose", asAda)
+	w.refused("not_allowed", "account import %s members.csv FIGURES", asAda)
 	first, _, _ := strings.Cut(w.read("members.import/orders.json"), "\n")
 	w.write("first.json", first)
 	w.do("order sign %s first.json", asBen)
@@ -265,7 +265,7 @@ func TestAnImportThatAChangeOfStewardsCutsShortIsFinishedAndOpensNothingTwice(t 
 	w.do("steward change %s --key ben.key --threshold 1 --timeout 100s", asAda)
 	w.says(w.text("steward change %s --key ben.key --threshold 1 --json", asAda), `"repeated":true`)
 	for range 2 {
-		w.do("account import %s members.csv --propose", asAda)
+		w.do("account import %s members.csv FIGURES --propose", asAda)
 		w.equal("the accounts", w.do("overview STEWARD").Accounts, protocol.MaxOpenings+1)
 		w.equal("lines of accounts.csv", strings.Count(w.read("members.import/accounts.csv"), "\n"), protocol.MaxOpenings+2)
 	}
@@ -308,10 +308,10 @@ func TestAWriteOffNeedsAReferenceOfItsOwn(t *testing.T) {
 // The clerk is appointed again for just the accounts that are left, as the refusal advises.
 func TestAClerksImportIsFinishedAfterTheClerkIsAppointedForTheRest(t *testing.T) {
 	w := twoOfThree(t)
-	const appoint, run = "clerk appoint " + asAda + " --key ben.key --limit 100000 --accounts %d clerk.json", "account import CHARTER --key clerk.key members.csv"
+	const appoint, run = "clerk appoint " + asAda + " --key ben.key --limit 100000 --accounts %d clerk.json", "account import CHARTER --key clerk.key members.csv FIGURES"
 	w.do("charter keygen --name clerk --key clerk.key --card clerk.json")
 	w.write("members.csv", membersCSV(protocol.MaxOpenings+1))
-	w.refused("not_allowed", "account import %s members.csv", asAda)
+	w.refused("not_allowed", "account import %s members.csv FIGURES", asAda)
 	first, _, _ := strings.Cut(w.read("members.import/orders.json"), "\n")
 	w.write("first.json", first)
 	w.do("order sign %s first.json", asBen)

@@ -23,18 +23,18 @@ func TestStewardsImportFindAndReportOnMembers(t *testing.T) {
 	w.refused("malformed", "report STEWARD rich")
 
 	w.write("latin1.csv", "name;limit\nJos\xe9;1\n")
-	w.says(w.refused("bad_csv", "account import STEWARD latin1.csv").Message, "line 2", "UTF-8")
+	w.says(w.refused("bad_csv", "account import STEWARD latin1.csv FIGURES").Message, "line 2", "UTF-8")
 	members := "Name;Limit\nJosé García;12,50\nGarcia, Jose;7\nADA;1\n=Mill;900\n"
 	for i := range 2100 { // more than a page, of the longest names
 		members += fmt.Sprintf("%064d;0\n", i)
 	}
 	w.write("members.csv", members)
-	w.says(w.refused("duplicates", "account import STEWARD members.csv").Message, "2 lines of")
-	warning, _ := w.command("account import STEWARD members.csv").CombinedOutput()
+	w.says(w.refused("duplicates", "account import STEWARD members.csv FIGURES").Message, "2 lines of")
+	warning, _ := w.command("account import STEWARD members.csv FIGURES").CombinedOutput()
 	w.says(string(warning), "line 3: Garcia, Jose is on line 2 too\nline 4: ADA is the name of account "+ada)
 	w.equal("accounts after the warning", w.do("overview STEWARD").Accounts, 2)
-	w.do("account import STEWARD members.csv --namesakes")
-	w.equal("imported, when it is run again", w.do("account import STEWARD members.csv").Accounts, 2104)
+	w.do("account import STEWARD members.csv FIGURES --namesakes")
+	w.equal("imported, when it is run again", w.do("account import STEWARD members.csv FIGURES").Accounts, 2104)
 	w.says(w.text("account list STEWARD garcia JOSE"), "José García", "12.50", "Garcia, Jose", "never")
 
 	w.says(w.text("report STEWARD dormant --sort -limit --limit 1"), "2105 accounts", "=Mill", "There are more")

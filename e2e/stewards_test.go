@@ -61,9 +61,9 @@ func TestOrdersAreSignedOneStewardAtATimeAndTakeEffectOnce(t *testing.T) {
 	w.equal("the limit after a replayed order", w.do("balance --device phone").Limit, 200_00)
 
 	w.write("members.csv", membersCSV(500))
-	w.refused("not_allowed", "account import STEWARD members.csv")
+	w.refused("not_allowed", "account import STEWARD members.csv FIGURES")
 	w.do("order sign CHARTER --key ben.key members.import/orders.json")
-	w.do("account import STEWARD members.csv")
+	w.do("account import STEWARD members.csv FIGURES")
 	w.equal("all accounts", w.do("overview STEWARD").Accounts, 501)
 }
 

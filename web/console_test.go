@@ -54,6 +54,18 @@ func (d *workstation) give(text string) {
 	d.Choose(path)
 }
 
+// giveMembers chooses a list, and states its figures when the console asks for them.
+func (d *workstation) giveMembers(text, members, total string) {
+	d.t.Helper()
+	d.Eval(`() => document.querySelector("[name=members]")?.closest(".card").remove()`) // which asked about an earlier file
+	d.give(text)
+	d.Type("Number of members", members)
+	if total != "" {
+		d.Type("Total of the limits", total)
+	}
+	d.Press("Check the file")
+}
+
 func (d *workstation) save(button string) string {
 	d.t.Helper()
 	return d.computer.Download(func() { d.Press(button) })
@@ -156,7 +168,7 @@ func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	first.give(members + "Mill,lots\n")
 	first.See("line 452")
 	first.Inspect("console-import")
-	first.give(members)
+	first.giveMembers(members, "450", "")
 	first.See("Open 450 accounts, with credit limits of 146,025.00 in all")
 	first.Press("Sign and propose")
 	first.See("It lacks 1 signature")
@@ -192,7 +204,7 @@ func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	}
 
 	first.Press("Members", "Import members")
-	first.give(members)
+	first.giveMembers(members, "450", "")
 	first.See("Carried out")
 	first.Press("Overview")
 	first.See("Members\n450\n")

@@ -22,10 +22,13 @@ func TestLong_ACooperativeMovesInThroughTheConsole(t *testing.T) {
 	office := newWorkstation(t, c).signIn(c.StewardFile())
 	office.Resize(360, 740)
 	office.Press("Members", "Import members")
-	office.give(strings.Replace(members, "-10.00", "-60.00", 1))
+	office.giveMembers(members, "12", "")
+	office.See("the number of its rows is 13, and you stated 12 members")
+	office.Inspect("move-in-figures")
+	office.giveMembers(strings.Replace(members, "-10.00", "-60.00", 1), "13", "")
 	office.See("line 3: Jo Smith has a balance of -60.00", "add up to -50.00")
 	office.Inspect("move-in-refused")
-	office.give(members)
+	office.giveMembers(members, "13", "")
 	office.See("11 lines may give", "And 1 more")
 	office.Inspect("move-in-namesakes")
 	office.Press("They are different members")
@@ -37,7 +40,7 @@ func TestLong_ACooperativeMovesInThroughTheConsole(t *testing.T) {
 	require.Contains(t, invitations, ",A17,120.00")
 
 	office.Press("Members", "Import members")
-	office.give(members)
+	office.giveMembers(members, "13", "")
 	office.See("nothing more was opened")
 
 	require.Equal(t, "Uper Farm", office.Eval(`async () => (await (await import("/common/core.js")).call("find", { text: "0A17" })).accounts.map((a) => a.name).join()`))
@@ -69,7 +72,7 @@ func TestLong_ACooperativeMovesInThroughTheConsole(t *testing.T) {
 func TestLong_AStewardUndoesAnUnfinishedMoveAndBeginsAgain(t *testing.T) {
 	c := up(t)
 	const members = "member_no,name,balance,limit\n1,Ada,70.00,0\n2,Ben,-70.00,100\n"
-	half := steward.Import{Members: fixture.Must(steward.ParseMembers([]byte(members))).Members}.Orders()[0].Action
+	half := steward.Import{Members: fixture.Must(steward.ParseMembers([]byte(members), steward.Figures{Members: "2"})).Members}.Orders()[0].Action
 	half.Openings = half.Openings[:1] // which has no debt to show for it
 	fixture.Must(c.Client.Order(t.Context(), half, c.Steward))
 	mended := strings.ReplaceAll(members, "70.00", "60.00")
@@ -77,7 +80,7 @@ func TestLong_AStewardUndoesAnUnfinishedMoveAndBeginsAgain(t *testing.T) {
 	office := newWorkstation(t, c).signIn(c.StewardFile())
 	office.Press("An import of balances is not finished")
 	office.See("still lacks 1 row")
-	office.give(mended)
+	office.giveMembers(mended, "2", "")
 	office.See("The file cannot be used", "is not finished")
 	office.Inspect("console-move-unfinished")
 	office.Press("Undo the import")
@@ -87,11 +90,11 @@ func TestLong_AStewardUndoesAnUnfinishedMoveAndBeginsAgain(t *testing.T) {
 	office.See("Carried out")
 
 	office.Press("Members", "Import members")
-	office.give(mended)
+	office.giveMembers(mended, "2", "")
 	office.See("was undone")
 	office.Inspect("console-move-undone")
 	office.Type("Reference, for further books", "Mended")
-	office.give(mended)
+	office.giveMembers(mended, "2", "")
 	office.See("60.00 above zero", "mended")
 	office.Inspect("console-move-again")
 	office.Press("Sign and")

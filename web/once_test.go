@@ -57,7 +57,7 @@ func TestLong_AnImportThatWasCarriedOutInPartGivesItsInvitations(t *testing.T) {
 		members += fmt.Sprintf("Member %d,100\n", i)
 	}
 	ben.Press("Members", "Import members")
-	ben.give(members)
+	ben.giveMembers(members, fmt.Sprint(protocol.MaxOpenings+1), "")
 	ben.Press("Sign and propose")
 	ben.See("It lacks 1 signature")
 	first := fixture.Must(steward.ReadInbox(t.Context(), c.Client, c.Steward)).Proposals[0].Orders[:1]

@@ -74,17 +74,18 @@ class Story(tills.Story):
         w, debts, sums = self.w, [self.dice.randint(1, 400_00) for _ in range(900)], set()
         balances = {f"A{i}": x for i, x in enumerate(self.dice.sample(debts + [-x for x in debts], 1800))}
         head, rows = ("member_no", "name", "balance", "limit"), [(no, f"Mover {no}", "-" * (x < 0) + money(abs(x)), "400") for no, x in balances.items()]
-        if (said := w.run(["account", "import", self.table([head] + rows[1:]), *STEWARDS])).get("error") != "bad_csv":
+        if (said := w.run(["account", "import", self.table([head] + rows[1:]), "--members", str(len(rows) - 1), *STEWARDS])).get("error") != "bad_csv":
             yield f"balances that do not add up get {said}"
 
         def watch() -> None:
             sums.add(self.insist(["overview", *STEWARDS]).get("sum", 0))
             time.sleep(0.1)
 
-        before = w.must(["overview", *STEWARDS])
+        before, counted = w.must(["overview", *STEWARDS]), ["--members", str(len(rows))]
         with self.weather(), meanwhile(w, watch):
-            done = self.cut_off(["account", "import", self.table([head] + rows), *STEWARDS])
-        repeats = [w.run(["account", "import", self.table(again), "--namesakes", *STEWARDS]) for again in ([head] + rows[::-1], [row[1:] for row in [head] + rows[::-1]])]
+            done = self.cut_off(["account", "import", self.table([head] + rows), *counted, *STEWARDS])
+        repeats = [w.run(["account", "import", self.table(again), *counted, "--namesakes", *STEWARDS])
+                   for again in ([head] + rows[::-1], [row[1:] for row in [head] + rows[::-1]])]
         yield from books.wrong_in("move", {"balances": balances, "answer": done, "repeats": repeats, "sums": list(sums), "before": before, "after": w.must(["overview", *STEWARDS]),
                                            "listed": w.must(["account", "list", "Mover", "--limit", "0", *STEWARDS])["accounts"]})
         w.must(["export", "--from", str(date.today() - timedelta(2)), "period.journal", *STEWARDS])

@@ -12,6 +12,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	sheet "ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
@@ -22,7 +23,7 @@ const maxBatchBytes = 32 << 20
 
 var batchColumns = []sheet.Column{
 	{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true, Account: true},
-	{Name: "amount", Also: []string{"importe"}, Needed: true, Amount: true, Results: []string{"pay", "due", "owed", "total", "total pay", "total due", "take home", "take home pay", "a pagar", "total a pagar"}},
+	{Name: "amount", Also: []string{"importe"}, Needed: true, Amount: true, Results: []string{"pay", "payable", "due", "owed", "total", "home", "pagar"}},
 	{Name: "ref", Also: []string{"reference", "referencia", "concepto"}},
 }
 
@@ -46,7 +47,7 @@ type batchRow struct {
 	Same   int                `json:"same_as,omitzero"` // an earlier line that says the same
 }
 
-func readBatch(path string) (b batch, err error) {
+func readBatch(path, total string) (b batch, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return b, err
@@ -58,13 +59,17 @@ func readBatch(path string) (b batch, err error) {
 	} else if len(text) > maxBatchBytes {
 		return b, cli.Errorf(protocol.TooLarge, "it is over %d MiB; split it into batches of at most %d rows", maxBatchBytes>>20, device.MaxBatch)
 	}
+	return withFigures(steward.Figures{Total: total}, func(stated steward.Figures) (batch, error) { return parseBatch(text, stated.Total) })
+}
+
+func parseBatch(text []byte, total string) (b batch, err error) {
 	source, err := sheet.Open(text, batchColumns...)
 	if err != nil {
 		return b, err
 	}
 	b.Unused = source.Unused()
 	firstLines := map[batchRow]int{}
-	err = source.Each(func(given sheet.Row) (err error) {
+	err = source.Each(total, func(given sheet.Row) (err error) {
 		row := batchRow{Ref: given.Cell("ref")}
 		if len(b.Payments) == device.MaxBatch {
 			return fmt.Errorf("a batch has at most %d rows; put the rest in another, with its own --id", device.MaxBatch)
@@ -90,7 +95,7 @@ func readBatch(path string) (b batch, err error) {
 
 // payBatch pays every row of a file, or none.
 func (p *payer) payBatch(d *device.Device, path string, preview bool) (cli.Result, error) {
-	b, err := readBatch(path)
+	b, err := readBatch(path, p.cmd.Flag("total").Value.String())
 	if err != nil {
 		return nil, fmt.Errorf("nothing was paid: %s: %w", path, err)
 	}

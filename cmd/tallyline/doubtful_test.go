@@ -1,18 +1,19 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // readTyped reads a file in which @A, @B and @C stand for accounts.
-func readTyped(t *testing.T, kind, text string) error {
-	_, err := (&madeSheet{kind: kind}).read(t.TempDir(), strings.NewReplacer("@A", "10000216", "@B", "10000313", "@C", "10000410").Replace(text))
+func readTyped(kind, text string, stated steward.Figures) error {
+	_, err := (&madeSheet{kind: kind, stated: stated}).read(strings.NewReplacer("@A", "10000216", "@B", "10000313", "@C", "10000410").Replace(text))
 	return err
 }
 
@@ -26,6 +27,7 @@ func filled(pattern, choices string) (files []string) {
 func TestATypedFileThatMayMeanOtherAmountsIsRefused(t *testing.T) {
 	for kind, groups := range map[string][][]string{
 		"batch": {
+			filled("account,amount,%s", "note\n@A,2,\"\n@B,4,\"|ref\n@A,2,\"big\n@B,4,pipe of 12\"|,account 2,amount 2\n@A,2,,@B,4"),
 			{"@B,Ben,2030\naccount,name,amount\n@A,Al,1900", "2020,@B\namount,account\n1900,@A"},
 			filled("account,amount,%s", "invoice no\n@A,380.00,20451\n@B,410,50\n@C,400.00,20460|phone\n@A,380,5551234\n@B,410,50\n@C,400,5554321|year\n@A,380,2027\n@B,410,50|"+
 				"invoice\n@A,380,\n@B,410,50\n@C,400,|invoice no\n@A,380.00,20451\n@B,10,500\n@C,900.00,20460|revised\n@A,1900,2020\n@B,400,400"),
@@ -42,15 +44,12 @@ func TestATypedFileThatMayMeanOtherAmountsIsRefused(t *testing.T) {
 			filled("account;limit;New limit (%s)\n@A;500;900", "agreed at last meeting|replaces old"),
 		},
 		"members": {
-			filled("name,limit\n%s", "Elm,900\nOffice total,900\nAsh,300\nYew,450|Co-op total,1000\nElm,100\nOak,200\nAsh,700|Total co-op,1500\nElm,500\nOak,500\nAsh,500|"+
-				"Elm,100\nOak,200\nAsh,730\nYew,50\nCo-op total,1030|Elm,100\nOak,200\nAsh,730\nYew,50\nCompany total,48730"),
-			{"Tom Page,2020\nname,limit\nAnn,100", "name,limit\nElm,900\nShop total,900\nAsh,300", "name,limit\nElm,100\nOak,200\nFarm total,48730"},
 			filled("name;limit;Balance (%s)\nElm;100;50.00\nOak;100;(50.00)", "credits in brackets|- = credit|+ = in the red|opposite sign|credit used|overdraft|Overdraft|unpaid|por cobrar|OVERDRAFT|UNPAID|borrowings|liabilities|欠款"),
 		},
 	} {
 		for _, files := range groups {
 			for _, text := range files {
-				assert.EqualValues(t, "bad_csv", protocol.CodeOf(readTyped(t, kind, text)), text)
+				assert.Contains(t, []protocol.Code{"bad_csv", "total_needed"}, protocol.CodeOf(readTyped(kind, text, steward.Figures{Members: "2"})), text)
 			}
 		}
 	}
@@ -63,7 +62,7 @@ func TestAMemberWhoOnlySoundsLikeATotalIsRead(t *testing.T) {
 		filled("%s\nname,limit\nAnn,100", "Printed at 10.30|Rev 1.10"),
 	} {
 		for _, text := range files {
-			assert.NoError(t, readTyped(t, "members", text), text)
+			assert.NoError(t, readTyped("members", text, steward.Figures{Members: fmt.Sprint(strings.Count(text[strings.Index(text, "name"):], "\n"))}), text)
 		}
 	}
 }
@@ -71,47 +70,43 @@ func TestAMemberWhoOnlySoundsLikeATotalIsRead(t *testing.T) {
 func TestNoHeadingExcusesACommaThatMovesTheAmount(t *testing.T) {
 	for _, text := range filled("account,%s", "year to date,amount,ref\n@A,950.00,400.00,Jan\n@B,4,800.00,400.00,|last month,amount,ref\n@A,950,1000,Jan\n@B,1,200,1250|"+
 		"hours,amount,ref\n@A,160,1600,Jan\n@B,173,33,1733|amount,dept\n@A,380,Bakery\n@B,412,50\n@C,290,75|amount,ref\n@A,400,1/2 month\n@B,412,50 wages") {
-		assert.ErrorContains(t, readTyped(t, "batch", text), "line 3", text)
+		assert.ErrorContains(t, readTyped("batch", text, steward.Figures{}), "could be one amount", text)
 	}
 }
 
-func TestFullColumnsOfNumbersAndEverydayUnitsAreRead(t *testing.T) {
-	for _, text := range append(filled("%s\naccount,amount\n@A,380", "All amounts in Kenya Shillings|Figures in brackets are debts"),
-		filled("account,%s", "amount,Grade\n@A,400,3\n@B,400,3|amount,Invoice No\n@A,400,41\n@B,400,57|Amount (Kshs)\n@A,400|"+
-			"Basic,Extra,amount,YTD\n@A,260,50,310.00,620.00\n@B,400,35,435.00,870.00|hours,amount,ref\n@A,40,380,20451\n@B,38,400,31007")...) {
-		assert.NoError(t, readTyped(t, "batch", text), text)
-	}
-}
-
-func TestAPlainFileOfWagesIsRead(t *testing.T) {
-	for _, text := range append(filled("account,Amount (%s)\n@A,380", "tally|US dollars|Ferrowmere tallies|to be paid|two weeks|hours x rate|kwacha"),
-		"account,amount,hours\n@A,380.25,39\n@B,400,40\n@C,356.75,37", "Payroll - Thousand Oaks Farm\naccount,amount\n@A,380") {
-		assert.NoError(t, readTyped(t, "batch", text), text)
-	}
-}
-
-func TestEveryFileThatVersionTwoReadRightlyIsRead(t *testing.T) {
-	if knownbug.Shown(t, 2543, "is refused") {
-		return
-	}
-	for text, kind := range map[string]string{
-		"account,amount,ref\n@A,380,10 eggs\n@B,40,milk":   "batch",
-		"account,Amount (florets)\n@A,380":                 "batch",
-		"name,limit,note\nViña,1250.50,\nMill,7,50 eggs\n": "members",
-		"name,limit,memo\nOak,400,117\nElm,380,240":        "members",
-		"name,limit,member_no\nElm,500,17\nOak,250,":       "members",
+func TestARightFileIsReadWithItsTotal(t *testing.T) {
+	for text, total := range map[string]string{
+		"account,amount,ref\n@A,380,10 eggs\n@B,40,milk":                   "420",
+		"account,amount,Grade\n@A,400,3\n@B,400,3":                         "800",
+		"account,amount,hours\n@A,380.25,39\n@B,400,40\n@C,356.75,37":      "1137",
+		"account,Basic,Extra,amount,YTD\n@A,260,50,310.00,620.00":          "310",
+		"account,hours,amount,ref\n@A,40,380,20451\n@B,38,400,31007":       "780",
+		"All amounts in Kenya Shillings\naccount,Amount (Kshs)\n@A,380":    "380",
+		"Payroll - Thousand Oaks Farm\naccount,amount\n@A,380":             "380",
+		"name,limit,note\nViña,1250.50,\nMill,7,50 eggs\n":                 "1257.50",
+		"name,limit,memo\nOak,400,117\nElm,380,240":                        "780",
+		"name,limit,member_no\nElm,500,17\nOak,250,":                       "750",
+		"name,limit\nOak,400\nTotal Harvest,400":                           "",
+		"payee,account,amount\nTotal,@A,380\nAl,@B,20\nTotal,20000529,400": "400",
+		"Paid from @B\nname,account,amount\nAl,@A,380\n\nTotal,,380":       "",
 	} {
-		if readTyped(t, kind, text) != nil {
-			t.Errorf("%q is refused", text)
+		kind := "batch"
+		if strings.HasPrefix(text, "name") {
+			kind = "members"
 		}
+		assert.NoError(t, readTyped(kind, text, steward.Figures{Members: "2", Total: total}), text)
 	}
 }
 
-func TestNoTypedFileIsReadOtherwiseThanItWasMeant(t *testing.T) {
-	for _, text := range filled("account,amount,ref\n%s", "@A,125,432\n@B,231,874\n@C,118,500|@A,380.00,wages\n@B,412,50 repairs") {
-		if readTyped(t, "batch", text) == nil {
-			t.Errorf("%q is read", text)
-		}
+func TestATerminalAsksForEachFigureThatIsMissing(t *testing.T) {
+	for answers, want := range map[string]protocol.Code{"350\n2\n": protocol.OK, "350\n3\n": "bad_csv", "350.50\n": "bad_csv", "350\n": "usage", "": "bad_csv"} {
+		var asked strings.Builder
+		_, err := askForFigures(strings.NewReader(answers), &asked, steward.Figures{}, func(stated steward.Figures) (steward.MemberList, error) {
+			return steward.ParseMembers([]byte("name,limit,member_no\nElm,100,49\nOak,250,50"), stated)
+		})
+		assert.Equal(t, want, protocol.CodeOf(err), answers)
+		assert.Contains(t, asked.String(), "line 2: 100,49 could be")
+		assert.NotContains(t, asked.String(), "350")
 	}
 }
 
@@ -119,9 +114,6 @@ func TestAMultipleOfAKnownUnitIsNotThatUnit(t *testing.T) {
 	const titled = "%s\naccount,amount\n@A,380"
 	for _, text := range append(filled(titled, "Amounts in 1000 EUR|Amounts in EUR 1000|Beträge in 1.000 €|Amounts in EUR 1,000|Amounts in NOK 1 000|Beträge in EUR 1.000|Beträge in 100 EUR|Bedragen x € 1.000|Wages (1000 EUR)|Amounts in k tallies|Amounts in dozens of acorns|Amounts in half acorns"),
 		"account;amount;currency\n@A;380;1000 EUR") {
-		assert.ErrorContains(t, readTyped(t, "batch", text), "line ", text)
-	}
-	for _, text := range filled(titled, "Amounts in EUR for 100 members|Amounts in 2027 euros|Paid in 100 EUR notes|Members in 1000 households") {
-		assert.NoError(t, readTyped(t, "batch", text), text)
+		assert.ErrorContains(t, readTyped("batch", text, steward.Figures{}), "line ", text)
 	}
 }

@@ -41,7 +41,8 @@ of its QR code. With --part, several devices can each pay some of it: show the p
 each receipt, and pay the next part from the new request that the payee then gives.
 
 --batch pays each row of a table with the columns account, amount and, if you like,
-ref. It pays them all or none, and only once under its --id.`,
+ref. It pays them all or none, and only once under its --id. With --total, it pays
+only if the rows add up to that; a file that could be read in two ways needs it.`,
 		Example: `  tallyline pay --device phone 10000287 12.50 --ref "two dozen eggs"
   tallyline pay --device phone request.png --qr --fetch
   tallyline pay --device phone request.png 60 --part
@@ -56,6 +57,7 @@ ref. It pays them all or none, and only once under its --id.`,
 	payer := payFlags(cmd)
 	file := cmd.Flags().String("batch", "", "pay each row of this CSV `FILE`")
 	preview := cmd.Flags().Bool("preview", false, "list the rows of a --batch, and pay nothing")
+	totalFlag(cmd, "the amounts of a --batch")
 	cmd.PreRun = func(*cobra.Command, []string) { debug.SetGCPercent(400) } // a long receipt makes some megabytes of garbage, just before the program ends
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
 		if len(args) == 0 {
@@ -101,8 +103,8 @@ ref. It pays them all or none, and only once under its --id.`,
 
 func payArguments(cmd *cobra.Command, args []string) error {
 	switch given := cmd.Flags().Changed; {
-	case !given("batch") && given("preview"):
-		return errors.New("--preview is only for a --batch")
+	case !given("batch") && (given("preview") || given("total")):
+		return errors.New("--preview and --total are only for a --batch")
 	case !given("batch"):
 		return cobra.RangeArgs(1, 2)(cmd, args)
 	case len(args) > 0 || slices.ContainsFunc([]string{"ref", "part", "name", "qr", "qr-file"}, given):

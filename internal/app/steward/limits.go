@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/table"
@@ -23,18 +22,14 @@ type LimitChange struct {
 // LimitChanges are the lines of a file that would change something, in order of account.
 type LimitChanges []LimitChange
 
-// ParseLimits reads a table with the columns account and limit.
-func ParseLimits(file []byte) (rows LimitChanges, err error) {
-	columns := []table.Column{accountColumn, limitColumn, {Name: "balance", Sums: true}} // A report's CSV has amounts on both sides of the limit.
-	for _, report := range protocol.ReportSpecs {
-		columns = append(columns, table.Column{Name: strings.ToLower(report.Amount), Sums: true})
-	}
-	source, err := table.Open(file, columns...)
+// ParseLimits reads a table with the columns account and limit. total is as in table.Each.
+func ParseLimits(file []byte, total string) (rows LimitChanges, err error) {
+	source, err := table.Open(file, accountColumn, limitColumn)
 	if err != nil {
 		return nil, err
 	}
 	lines := map[protocol.AccountID]int{}
-	err = source.Each(func(given table.Row) (err error) {
+	err = source.Each(total, func(given table.Row) (err error) {
 		row := LimitChange{line: given.Line}
 		if row.Account, err = protocol.ParseAccount(given.Cell("account")); err != nil {
 			return err

@@ -43,7 +43,7 @@ func TestAFileOfLimitsIsNotRefusedForAnAccountThatHasJustBeenOpened(t *testing.T
 	account, _ := committee.Open(10_00)
 	preview := func(id protocol.AccountID) (steward.LimitChanges, error) {
 		c := client.New(committee.Founding, lagging{clienttest.Nodes{Committee: committee}, old, new(atomic.Bool)}, client.Options{})
-		rows := fixture.Must(steward.ParseLimits([]byte("account,limit\n" + id.String() + ",25.00\n")))
+		rows := fixture.Must(steward.ParseLimits([]byte("account,limit\n"+id.String()+",25.00\n"), ""))
 		return rows.Preview(t.Context(), c.Reader(committee.Stewards[0]), func() {})
 	}
 	changes, err := preview(account)

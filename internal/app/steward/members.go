@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -15,7 +16,7 @@ import (
 // The columns of a file of members, and of a file of limits.
 var (
 	nameColumn    = table.Column{Name: "name", Also: []string{"member name", "full name", "account name", "nombre"}, Needed: true}
-	limitColumn   = table.Column{Name: "limit", Also: []string{"credit limit", "limite", "limite de credito"}, Needed: true, Amount: true, Round: true}
+	limitColumn   = table.Column{Name: "limit", Also: []string{"credit limit", "limite", "limite de credito"}, Needed: true, Amount: true}
 	balanceColumn = table.Column{Name: "balance", Also: []string{"opening balance", "closing balance", "current balance", "account balance", "bal", "saldo", "solde"}, Amount: true, Signed: true}
 	numberColumn  = table.Column{Name: "member no", Also: []string{"memberno", "member number", "member id", "membership no", "membership number", "old number", "numero de socio"}}
 	accountColumn = table.Column{Name: "account", Also: []string{"account number", "account no", "cuenta"}, Needed: true, Account: true}
@@ -30,15 +31,24 @@ type MemberList struct {
 	numbers string   // the heading of the old numbers, if there is one
 }
 
-// ParseMembers reads a table of members.
-func ParseMembers(file []byte) (list MemberList, err error) {
-	rows, err := table.Open(file, nameColumn, limitColumn, balanceColumn, numberColumn, table.Column{Name: "recovery"}, table.Column{Name: "devices"})
+// Figures are what a file's author knows without it, as they were typed. Either may be empty.
+type Figures struct {
+	Members string `json:"members"` // how many there are
+	Total   string `json:"total"`   // of the limits
+}
+
+// MembersNeeded is the refusal of a list that comes without the number of its members.
+const MembersNeeded protocol.Code = "members_needed"
+
+// ParseMembers reads a table of members, if it agrees with the figures. Nothing in a file tells a subtotal from a member.
+func ParseMembers(file []byte, stated Figures) (list MemberList, err error) {
+	rows, err := table.Open(file, nameColumn, limitColumn, balanceColumn, numberColumn, table.Column{Name: "recovery", Keys: true}, table.Column{Name: "devices", Keys: true})
 	if err != nil {
 		return list, err
 	}
 	var given []table.Row
 	numbered := map[string]int{}
-	err = rows.Each(func(row table.Row) error {
+	err = rows.Each(stated.Total, func(row table.Row) error {
 		given = append(given, row)
 		member, err := parseMember(row.Cell)
 		keys := oldNumberKeys(member.MemberNo)
@@ -55,9 +65,23 @@ func ParseMembers(file []byte) (list MemberList, err error) {
 		err = refuseLeftOutBalances(rows, given)
 	}
 	if err == nil {
-		list.Unused, list.numbers, err = rows.Unused(), rows.Heading(numberColumn.Name), cmp.Or(refuseTotals(list.Members, given), list.checkBalances())
+		list.Unused, list.numbers, err = rows.Unused(), rows.Heading(numberColumn.Name), cmp.Or(stated.checkMembers(len(given)), list.checkBalances())
 	}
 	return list, err
+}
+
+func (f Figures) checkMembers(rows int) error {
+	switch members, err := strconv.Atoi(strings.TrimSpace(f.Members)); {
+	case strings.TrimSpace(f.Members) == "":
+		return protocol.Errorf(MembersNeeded, "a list is read only with the number of its members, so that no subtotal can become one")
+	case err != nil:
+		return protocol.Errorf(table.BadCSV, "%.40q is not a number of members; write it in digits alone, like 1200", f.Members)
+	case rows > members:
+		return protocol.Errorf(table.BadCSV, "the number of its rows is %d, and you stated %d members; remove any subtotal, or call its row just \"Subtotal\"", rows, members)
+	case rows < members:
+		return protocol.Errorf(table.BadCSV, "the number of its rows is %d, and you stated %d members; give each a row of its own below the headings, with no ditto marks, and call none just \"Total\"", rows, members)
+	}
+	return nil
 }
 
 // Under returns the list as a ledger with a version of the rules can take it, or says which line it cannot.

@@ -2,6 +2,7 @@ package steward_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,35 +10,36 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func TestAnImportLosesNoBalanceAndOpensNoTotal(t *testing.T) {
+// parseMembers states that each line below the first is a member.
+func parseMembers(file string) (steward.MemberList, error) {
+	return steward.ParseMembers([]byte(file), steward.Figures{Members: fmt.Sprint(strings.Count(strings.TrimSpace(file), "\n"))})
+}
+
+func TestAnImportLosesNoBalance(t *testing.T) {
 	const two = "name,limit\nUpper,500\nLower,250\n"
 	for file, want := range map[string]string{
-		"name,balance,limit\nUpper,0,500\nLower,-120.00,500": "the balances add up to -120.00",
-		"name,limit,Opening Balance\nUpper,500,(12.00)":      "the balances add up to -12.00",
-		"name,limit,Balance in May\nUpper,500,12.00":         `line 2: the column "Balance in May" has "12.00"`,
-		"name,balance,limit\nUpper,9,0\nLower,9-,8.99":       "line 3: Lower has a balance of -9.00, beyond the limit of 8.99",
-		"name,balance,limit\nUpper,lots,0":                   `line 2: the balance "lots" is not an amount`,
-		"name,limit,Member No.\nUpper,1,a7\nLower,2,A7":      `line 3: the member number "A7" is on line 2 too`,
-		two + "Total,750":              `line 4: "Total", with 750.00, looks like a total`,
-		two + "GRAND TOTAL:,9\nMill,5": "line 4",
-		two + "All members,750":        "line 4",
-		two + "Mill,50\nИтого,800":     "line 5",
+		"name,balance,limit\nUpper,0.00,500\nLower,-120.00,500": "the balances add up to -120.00",
+		"name,limit,Opening Balance\nUpper,500,(12.00)":         "the balances add up to -12.00",
+		"name,limit,Balance in May\nUpper,500.00,12.00":         `line 2: the column "Balance in May" has "12.00"`,
+		"name;balance;limit\nUpper;9;0\nLower;9-;8.99":          "line 3: Lower has a balance of -9.00, beyond the limit of 8.99",
+		"name,balance,limit\nUpper,lots,0":                      `line 2: the balance "lots" is not an amount`,
+		"name,limit,Member No.\nUpper,1,a7\nLower,2,A7":         `line 3: the member number "A7" is on line 2 too`,
 	} {
-		_, err := steward.ParseMembers([]byte(file))
+		_, err := parseMembers(file)
 		require.ErrorContains(t, err, want, file)
 	}
 	for _, member := range []string{"Suma,100", "Total Farm Supplies,100", "Mill,750"} {
-		require.Len(t, fixture.Must(steward.ParseMembers([]byte(two+member))).Members, 3)
+		require.Len(t, fixture.Must(parseMembers(two+member)).Members, 3)
 	}
-	list := fixture.Must(steward.ParseMembers([]byte("member_no,name,balance,limit,\nOLD1,Upper,0.00,500,\nOLD2,Lower,,5,")))
+	list := fixture.Must(parseMembers("member_no,name,balance,limit,\nOLD1,Upper,0.00,500,\nOLD2,Lower,,5,"))
 	require.Empty(t, list.Unused)
 	require.Equal(t, []string{"member_no"}, fixture.Must(list.Under(1)).Unused)
-	_, err := fixture.Must(steward.ParseMembers([]byte("name,balance,limit\nUpper,5,0\nLower,-5,5"))).Under(1)
+	_, err := fixture.Must(parseMembers("name;balance;limit\nUpper;5;0\nLower;-5;5")).Under(1)
 	require.ErrorContains(t, err, "line 2: a balance needs version 2")
 }
 
@@ -45,7 +47,7 @@ func TestAnImportLosesNoBalanceAndOpensNoTotal(t *testing.T) {
 func wantLists(t *testing.T, refusals map[string]string) {
 	t.Helper()
 	for file, want := range refusals {
-		if _, err := steward.ParseMembers([]byte(file)); want == "" {
+		if _, err := parseMembers(file); want == "" {
 			assert.NoError(t, err, file)
 		} else {
 			assert.ErrorContains(t, err, want, file)
@@ -53,139 +55,43 @@ func wantLists(t *testing.T, refusals map[string]string) {
 	}
 }
 
-func TestASubtotalOpensNoAccountWhereverItStands(t *testing.T) {
-	const four = "name;limit\nElm;100\nOak;200\nAsh;500\nYew;700\n"
-	wantLists(t, map[string]string{
-		four + "South Total;1200":                                                               "line 6",
-		four + "South Total;1250":                                                               "line 6",
-		four + "Total South;1200\nFir;5":                                                        "line 6",
-		four + "Total South;700":                                                                "line 6",
-		four + "Zwischensumme Süd;1200":                                                         "line 6",
-		four + "Sum of the south;1200":                                                          "line 6",
-		four + "Total in the west;30\nFir;10\nBox;20":                                           "line 6",
-		four + "\nFir;10\nBox;20\nBay;5\nWest;35":                                               "line 10",
-		"name;limit\nCooperative;800\nElm;100\nOak;200\nAsh;500":                                "line 2",
-		"name;limit\nElm;100\nOak;200\nNorth;300\nAsh;500\nYew;700\nSouth;1200":                 "and so does line 7",
-		"name;limit;area\nElm;100;North\nAsh;500;South\nYew;700;South\nSouth;1200;":             "line 5",
-		"member no;name;limit\n1;Elm;100\n2;Oak;200\n;North;300\n3;Ash;50":                      "line 4",
-		"member no;name;limit\n1;Elm;50\n2;Oak;200\n3;Ash;70\nTotal;South;270":                  "line 5",
-		"name;balance;limit\nElm;-5;10\nOak;-2;10\nTotal North;-7;0\nAsh;7;10\nTotal South;7;0": "line 4",
-		"name;limit\nElm;500\nTotal Gas;500\nLimpieza Total;500":                                "",
-		"member no;name;limit\n1;Shop;300\n2;Elm;100\n3;Oak;100\n4;Ash;100":                     "",
-		four + "Average;375":                                                                    "line 6",
-		"name;limit;phone\nElm;100;1\nOak;200;2\nMill;300;\nAsh;50;":                            "",
-		four + "Mill;1200":                                                                      "",
-		four + "Total Farm Supplies;700":                                                        "",
-		four + "Limpieza Total;100":                                                             "",
-		four + "All Saints;1200":                                                                "",
-		"name;limit\nElm;100\nOak;100\nAsh;100\nMill;300\nYew;100":                              "",
-	})
-}
-
-func TestAFooterOrAStaleSubtotalOpensNoAccount(t *testing.T) {
-	const two = "name;limit\nElm;100\nOak;200\n"
-	lists := map[string]string{
-		two + "Carried forward;300\nBrought forward;300\nAsh;50":                          "and so does line 5",
-		two + "Count Basie;350":                                                           "",
-		"member no;name;limit\n1;Elm;100\n2;Total Gas;350":                                "",
-		"name;limit;note\nElm;500;\nOak;500;\nAsh;1000;farms together with Oak\nYew;500;": "",
+func TestASubtotalOpensNoAccountWhateverItIsCalledAndWhereverItStands(t *testing.T) {
+	members := []string{"Elm;100", "Total Farm Supplies;200", "All Saints;500", "Mill;800"}
+	read := func(rows []string, count string) (steward.MemberList, error) {
+		return steward.ParseMembers([]byte("name;limit\n"+strings.Join(rows, "\n")), steward.Figures{Members: count})
 	}
-	for _, footer := range []string{"Total North;350\nAsh;500", "Total North East;250", "Sum;350", "Suma general;350", "Soma geral;350", "Count:;2", "Number of members;2", "2 members;300"} {
-		lists[two+footer] = "line 4"
+	for _, row := range []string{"Riverside;1300", "South Total;1250", "Average;400", "Count:;4", "Carried forward;300", "Subtotal;7", "Total;1500"} {
+		for at := range len(members) + 1 {
+			_, err := read(slices.Insert(slices.Clone(members), at, row), "4")
+			assert.Equal(t, table.BadCSV, protocol.CodeOf(err), "%s at %d", row, at)
+		}
 	}
-	wantLists(t, lists)
-}
-
-func TestARowThatIsWordedAsASubtotalOpensNoAccountWhateverItsSum(t *testing.T) {
-	const two = "name,limit\nElm,100\nOak,200\n"
-	wantLists(t, map[string]string{
-		two + "Ash,500\nYew,700\nSouth,1200":                         "line 6",
-		two + "Total North,150\nAsh,500":                             "line 4",
-		two + "Total North,200\nAsh,200\nYew,200":                    "line 4",
-		two + "Total Riverside,150":                                  "line 4",
-		two + "Riverside total,90":                                   "line 4",
-		two + "Tot. Norte,120":                                       "line 4",
-		"name;limit;area\nElm;5;Hill\nOak;5;Hill\nTotal Hill;5;Hill": "line 4",
-		"member no;name;limit\n1;Elm;5\n2;Total North;5":             "line 3",
-	})
-}
-
-func TestEqualSubtotalsDoNotVouchForEachOther(t *testing.T) {
-	group, lists := strings.Repeat("Elm,500\n", 4), map[string]string{}
-	for _, labels := range []string{"North district|South district|East district", "Page 1|Page 2|Page 3", "Total Hill|Total Dale|Total Quay", "Hill|Dale|Quay"} {
-		list := "name,limit\n" + group + strings.ReplaceAll(labels, "|", ",2000\n"+group) + ",2000\n"
-		lists[list], lists[list+"Oak,70"] = "and so does line 16", "and so does line 16"
+	for _, rows := range [][]string{members, append(members, "", "GRAND TOTAL:;1.600,00"), append([]string{"Итого;1600"}, members...),
+		slices.Concat(members[:2], []string{"Subtotal;300"}, members[2:], []string{"Sub-total;1300", "Total;1600"})} {
+		require.Len(t, fixture.Must(read(rows, " 4")).Members, 4)
 	}
-	wantLists(t, lists)
-}
-
-func TestLimitsThatAddUpByChanceAreNotTakenForATotal(t *testing.T) {
-	wantLists(t, map[string]string{
-		"name,limit\nShop,1500\nAda,500\nBen,500\nCy,500":                         "",
-		"name,limit,phone\nShop,1000.00,\nAda,500.00,5551234\nBen,500.00,5551235": "",
-		"name,limit\nAda,500\nBen,500\nCy,1000\nDi,500\nEd,500\nFlo,1000":         "",
-		"name,limit\nAda,100\nBen,250\nGarage Total,900\nCy,70":                   "",
-	})
-}
-
-func TestALimitThatACommaCutIsSeenWhereItsRowIsUnlikeTheOthers(t *testing.T) {
-	const head, cut = "name,limit,member_no\n", "could be one amount"
-	wantLists(t, map[string]string{
-		head + "Elm,100,49\nOak,12,50":            "line 3: 12,50 " + cut,
-		head + "Elm,100,49\nOak,12,50\nAsh,37,75": cut,
-		head + "Elm,100,A49\nOak,250,50":          cut,
-		head + "Elm,100,1049\nOak,12,34":          cut,
-		head + "Elm,\"100,00\",49\nOak,250,50":    cut,
-		head + "Elm,9000,499\nOak,12,500":         cut,
-		head + "Elm,100,49\nOak,250,50":           "",
-		head + "Elm,133,49\nOak,212,50":           "",
-		head + "Elm,500,17\nOak,250,":             cut,
-		head + "Elm,500,17\nOak,250,\nAsh,100,4":  "",
-	})
-}
-
-func TestALimitThatACommaCutIsSeenWhereItBreaksTheCount(t *testing.T) {
-	const list, cut = "name,limit,member_no\nElm,100,%d\nAsh,200,%d\nOak,250,%d\nYew,350,%d\nFir,100,%d", "line 4: 250,50 could be one amount"
-	wantLists(t, map[string]string{
-		fmt.Sprintf(list, 1, 2, 50, 4, 5):                         cut,
-		fmt.Sprintf(list, 101, 102, 50, 103, 104):                 cut,
-		"name,limit,hours\nA,100,38\nB,200,39\nC,250,20\nD,90,40": "",
-		fmt.Sprintf(list, 46, 47, 50, 48, 49):                     "",
-		fmt.Sprintf(list, 7, 31, 50, 12, 88):                      "",
-		fmt.Sprintf(list, 1, 2, 37, 4, 5):                         "",
-		fmt.Sprintf(list, 1, 2, 3, 4, 50):                         "",
-		"name,limit,month\nElm,100,1\nAsh,200,1\nOak,250,50":      cut,
-		"name,limit,week\nElm,100,1\nAsh,200,1\nOak,250,50":       "",
-	})
-}
-
-func TestOneStaleSubtotalHidesNoOthers(t *testing.T) {
-	const group, all = "Elm,500\nOak,300\nAsh,200\nYew,450\n", "and so does line 11, and so does line 16"
-	const list = "name,limit\n" + group + "Hill,%d\n" + group + "Dale,%d\n" + group + "Quay,%d"
-	wantLists(t, map[string]string{
-		fmt.Sprintf(list, 1250, 1450, 1450): all,
-		fmt.Sprintf(list, 1450, 1350, 1450): all,
-		fmt.Sprintf(list, 1450, 1450, 1950): all,
-		fmt.Sprintf(list, 2000, 1450, 5000): "",
-	})
-}
-
-func TestALoneSubtotalThatOnlyItsSumMarksOpensNoAccount(t *testing.T) {
-	if knownbug.Shown(t, 2269, "Riverside is read as a member") {
-		return
+	for count, want := range map[string]protocol.Code{"": steward.MembersNeeded, "5": table.BadCSV, "0": table.BadCSV, "four": table.BadCSV} {
+		_, err := read(members, count)
+		fixture.WantCode(t, err, want)
 	}
-	if list, err := steward.ParseMembers([]byte("name,limit\nElm,100\nOak,200\nAsh,500\nYew,700\nRiverside,1200")); err == nil && len(list.Members) == 5 {
-		t.Error("Riverside is read as a member")
+}
+
+func TestNoMemberAboveOrBesideTheListIsLeftOut(t *testing.T) {
+	for _, file := range []string{"Ash,12\nname,limit\nOak,2", "Ash 12.50\nname;limit\nOak;2", "name;limit;;;\nOak;2;;Ash;2", "name,limit,village\nOak,2,\"\nAsh,4,\""} {
+		_, err := steward.ParseMembers([]byte(file), steward.Figures{Members: "2"})
+		assert.ErrorContains(t, err, "the number of its rows is 1", file)
 	}
 }
 
 func TestALimitThatACommaCutInAShortRowIsNotMisread(t *testing.T) {
-	if knownbug.Shown(t, 2270, "250,50 is read as 250.00") {
-		return
+	read := func(total string) error {
+		_, err := steward.ParseMembers([]byte("name,limit,member_no\nElm,100,49\nOak,250,50"), steward.Figures{Members: "2", Total: total})
+		return err
 	}
-	if list, err := steward.ParseMembers([]byte("name,limit,member_no\nElm,100,49\nOak,250,50")); err == nil && list.Members[1].Limit != 250_50 {
-		t.Errorf("250,50 is read as %s", list.Members[1].Limit)
-	}
+	fixture.WantCode(t, read(""), table.TotalNeeded)
+	fixture.WantCode(t, read("350.50"), table.BadCSV)
+	require.NoError(t, read("350"))
+	wantLists(t, map[string]string{"name,limit,recovery\nElm,100," + strings.Repeat("1a", 32): "", "name,limit,recovery\nOak,250,50": "line 2: the recovery key"})
 }
 
 func TestADateOrAnHourIsNotTakenForABalance(t *testing.T) {
@@ -199,9 +105,9 @@ func TestADateOrAnHourIsNotTakenForABalance(t *testing.T) {
 }
 
 func TestAFileOfLimitsWithTwoAccountsInARowIsRefused(t *testing.T) {
-	_, err := steward.ParseLimits([]byte("account;new account;limit\n10000119;10000216;5"))
+	_, err := steward.ParseLimits([]byte("account;new account;limit\n10000119;10000216;5"), "")
 	require.ErrorContains(t, err, "line 2: the account could be")
-	_, err = steward.ParseLimits([]byte("account no;account balance;old account;total;limit\n10000119;7;10000216;9;5"))
+	_, err = steward.ParseLimits([]byte("account no;account balance;old account;total;limit\n10000119;7;10000216;9;5"), "")
 	require.NoError(t, err)
 }
 
@@ -259,31 +165,29 @@ func BenchmarkReadingAWholeCooperative(b *testing.B) {
 		file = fmt.Appendf(file, "José García %d;1.250,00;Ferrowmere\r\n", i)
 	}
 	for b.Loop() {
-		fixture.Must(steward.ParseMembers(file))
+		fixture.Must(steward.ParseMembers(file, steward.Figures{Members: "300000"}))
 	}
 }
 
-func TestAnAmountThatACommaMayHaveCutIsRefusedButNumbersSideBySideAreNot(t *testing.T) {
-	for file, isCut := range map[string]bool{
-		"name,limit,balance\nAda,1,000.00":                                              true,
-		"name,limit,member_no\nAda,1,250.00":                                            true,
-		"name,limit,member_no\nAda,1,000":                                               true,
-		"name,balance,limit,village\nAda,1,250.00,2000\nBen,-1,250.00,2000":             true,
-		"name,limit,balance,member_no\nAda,500,120.5,17\nBen,500,-120.5,018":            false,
-		"name,balance,limit,member_no\nAda,120,500,17\nBen,-120,500,018":                false,
-		"member_no,balance,limit,name\n1,120,500.00,Ada\n2,-120,500.00,Ben":             false,
-		"account,name,balance,limit,credit_left,last_used\n10000119,Ada,0,1,250.00,505": true,
-		"account,limit,name\n10000119,1,250.00":                                         true,
-		"account,name,balance,limit,credit_left,last_used\n10000119,Ada,-95,600,120.5,": false,
+func TestAWholeAmountBeforeADigitNeedsTheTotalOfTheLimits(t *testing.T) {
+	for file, total := range map[string]string{
+		"name,limit,balance\nAda,1,000.00":                                              "1",
+		"name,limit,member_no\nAda,1,000":                                               "1",
+		"name,limit,balance,member_no\nAda,500,120.5,17\nBen,500,-120.5,018":            "1000",
+		"name,balance,limit,member_no\nAda,120,500,17\nBen,-120,500,018":                "1000",
+		"member_no,balance,limit,name\n1,120,500.00,Ada\n2,-120,500.00,Ben":             "1000",
+		"account,name,balance,limit,credit_left,last_used\n10000119,Ada,-95,600,120.5,": "600",
 	} {
-		_, err := steward.ParseMembers([]byte(file))
-		if strings.HasPrefix(file, "account") {
-			_, err = steward.ParseLimits([]byte(file))
+		read := func(total string) (err error) {
+			if strings.HasPrefix(file, "account") {
+				_, err = steward.ParseLimits([]byte(file), total)
+			} else {
+				_, err = steward.ParseMembers([]byte(file), steward.Figures{Members: fmt.Sprint(strings.Count(file, "\n")), Total: total})
+			}
+			return err
 		}
-		if isCut {
-			require.ErrorContains(t, err, "line 2: 1,", file)
-		} else {
-			require.NoError(t, err, file)
-		}
+		assert.Equal(t, table.TotalNeeded, protocol.CodeOf(read("")), file)
+		assert.Equal(t, table.BadCSV, protocol.CodeOf(read(total+"0")), file)
+		assert.NoError(t, read(total), file)
 	}
 }

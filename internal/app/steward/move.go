@@ -109,6 +109,8 @@ func (m Mover) CheckOrders(ctx context.Context, orders Orders, progressed func()
 	if books := orders[0].Action.Books; books.Ref != "" {
 		if taken, err := m.IsUsed(ctx, books.RefName()); taken || err != nil { // They have begun, or the ledger will refuse them.
 			return err
+		} else if err := m.refuseUnfinished(ctx); err != nil { // Only a whole list can be compared.
+			return err
 		}
 		return m.refuseSameBooks(ctx, MemberList{Members: orders.Openings()}, progressed)
 	} else if books == (protocol.Books{}) || !m.isUnderVersion2() {

@@ -43,7 +43,7 @@ func TestFurtherBooksAreComparedWithEachEarlierList(t *testing.T) {
 	c := client.New(committee.Founding, clienttest.Nodes{Committee: committee}, client.Options{})
 	mover := steward.Mover{Client: c, Key: committee.Stewards[0]}
 	parse := func(rows string) steward.MemberList {
-		return fixture.Must(steward.ParseMembers([]byte("name;balance;limit\n" + strings.ReplaceAll(rows+"|", "|", ";9000\n"))))
+		return fixture.Must(parseMembers("name;balance;limit\n" + strings.ReplaceAll(rows+"|", "|", ";9000\n")))
 	}
 	ordersOf := func(list steward.MemberList, ref string) steward.Orders {
 		now := fixture.Must(c.Recent(ctx))

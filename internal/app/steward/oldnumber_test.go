@@ -28,7 +28,7 @@ func TestTwoSeriesOfOldNumbersMayLookLikeLabels(t *testing.T) {
 			open.add(7, "Bo", pair[0])
 			row, _ := open.find(&protocol.Opening{Name: "Cy", MemberNo: pair[1]})
 			require.Equal(t, isSame, row.Certain, pair)
-			_, err := ParseMembers([]byte("member_no;name;limit\n" + pair[0] + ";Bo;5\n" + pair[1] + ";Cy;5"))
+			_, err := ParseMembers([]byte("member_no;name;limit\n"+pair[0]+";Bo;5\n"+pair[1]+";Cy;5"), Figures{Members: "2"})
 			require.Equal(t, isSame, err != nil, pair)
 		}
 	}

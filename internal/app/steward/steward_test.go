@@ -86,7 +86,7 @@ func FuzzWhateverParsesCanBeSubmitted(f *testing.F) {
 	f.Add("name,limit,devices\nMill,5," + strings.Repeat("ab", 32))
 	f.Add(`{"action":{"kind":"change_committee"}}`)
 	f.Fuzz(func(t *testing.T, text string) {
-		if list, err := steward.ParseMembers([]byte(text)); err == nil {
+		if list, err := steward.ParseMembers([]byte(text), steward.Figures{Members: "1"}); err == nil {
 			sent(t, steward.Import{Members: list.Members}.Orders())
 		}
 		if orders, err := steward.ParseOrders(ledger, []byte(text)); err == nil {

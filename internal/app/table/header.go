@@ -7,7 +7,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A Column is one that a reader looks for. Headings match whatever their case, accents and punctuation.
+// A Column is one that a reader looks for. It needs two: the first says whom a row is about, and the second has the amounts that a total adds up.
+// Headings match whatever their case, accents and punctuation.
 type Column struct {
 	Name string
 	// Also are other headings for it, in small letters. They, and a heading with a unit in brackets, count only if none is Name itself.
@@ -15,10 +16,9 @@ type Column struct {
 	Needed  bool
 	Amount  bool // its cells are amounts
 	Signed  bool // they may be below zero
-	Round   bool // they are mostly multiples of 5, as limits are
-	Sums    bool // its cells are amounts, but are not read
 	Account bool // its cells are account numbers
-	// Results are headings for an amount that is worked out from this one, less Name and "to". A later column with one is its rival.
+	Keys    bool // its cells are public keys
+	// Results are words for an amount that is worked out from this one. A later column with one is its rival.
 	Results []string
 }
 
@@ -89,11 +89,6 @@ func nameIn(heading string) string {
 // HasWord reports whether a text has any of some words, whatever its case and accents.
 func HasWord(text string, words ...string) bool {
 	return slices.ContainsFunc(protocol.Words(text), func(word string) bool { return slices.Contains(words, word) })
-}
-
-func startsWith(text string, words []string) bool {
-	all := protocol.Words(text)
-	return len(all) > 0 && slices.Contains(words, all[0])
 }
 
 // missing names the needed columns that the header lacks.

@@ -6,7 +6,6 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -34,20 +33,20 @@ func Text(file []byte) string {
 // A Table is a file whose headings have been found.
 type Table struct {
 	header
-	columns  []Column
-	body     string           // the text after the headings
-	above    int              // how many lines come before body
-	numbers  []*regexp.Regexp // what each heading says of its column
-	surveyed *survey
+	columns []Column
+	body    string // the text after the headings
+	above   int    // how many lines come before body
+	ofUnits []bool // for each column, whether it may name the unit of a row's amount
+	beside  []bool // and whether it may begin a second list
+	unit    string // the first currency that the headings, or the rows, name
+	doubt   error  // the first thing that could be read in two ways
 }
 
 // A Row is one line of a table.
 type Row struct {
 	Line  int
 	Cells []string // one for each heading
-	// AfterGap says that an empty line, or the headings again, stand just above it.
-	AfterGap bool
-	table    *Table
+	table *Table
 }
 
 // Cell returns the row's value in the Column with a name, or nothing if the table lacks that column.
@@ -75,16 +74,13 @@ func Open(file []byte, columns ...Column) (*Table, error) {
 		if len(h.missing(columns)) == 0 {
 			start := len(text) - len(rest)
 			t := &Table{header: h, columns: columns, body: rest[h.size:], above: strings.Count(text[:start+h.size], "\n")}
-			for at := range h.Headings {
-				t.numbers = append(t.numbers, t.numbersUnder(at))
-			}
 			if h.twice != "" {
 				return nil, Refuse(line, "two columns are called %s; rename one", h.twice)
-			}
-			if err := cmp.Or(t.checkJoined(h.Headings, rest[:h.size], 0), t.checkUnits()); err != nil {
+			} else if err := t.checkHeadings(); err != nil {
 				return nil, Refuse(line, "%v", err)
 			}
-			return t, t.checkTitle(text[:start])
+			t.doubtTitle(text[:start+h.size])
+			return t, nil
 		}
 		if len(h.places) > len(nearest.places) {
 			nearest = h
@@ -98,78 +94,63 @@ func Open(file []byte, columns ...Column) (*Table, error) {
 	return nil, Refuse(nearest.line, "no column is called %s; rename or add one", missing)
 }
 
-// A rowCheck says why a row of full width cannot be read with certainty.
-type rowCheck func(cells []string) error
-
-// A record is a row as it was typed.
-type record struct {
-	line   int
-	typed  string
-	raw    []string // its cells, with their spaces
-	cells  []string
-	quoted func(at int) bool
-}
-
-// records yields what is below the headings. It ends with the first that cannot be read.
-func (t *Table) records() iter.Seq2[record, error] {
-	return func(yield func(record, error) bool) {
-		for rows := newReader(t.body, t.separator); ; {
-			start := rows.InputOffset()
-			raw, err := rows.Read()
-			if garbled, is := errors.AsType[*csv.ParseError](err); is {
-				yield(record{}, Refuse(t.above+garbled.StartLine, "a quotation mark is out of place; write out what a ditto mark stands for, or put the whole cell between quotation marks, and double those inside it"))
-			}
-			if err != nil {
-				return
-			}
-			first, _ := rows.FieldPos(0)
-			r := record{line: t.above + first, typed: t.body[start:rows.InputOffset()], raw: raw, cells: make([]string, len(raw))}
-			for i := range raw {
-				r.cells[i] = strings.TrimSpace(raw[i])
-			}
-			lines := strings.Split(strings.TrimLeft(r.typed, "\n"), "\n")
-			r.quoted = func(at int) bool {
-				line, column := rows.FieldPos(at)
-				return column <= len(lines[line-first]) && lines[line-first][column-1] == '"'
-			}
-			if !yield(r, nil) {
-				return
-			}
+// Each calls take for every row that has something in it, but for those that are marked as totals. An error of take's comes back
+// with the line's number. total is what the file's author says that its amounts add up to, or empty. Use no row unless Each returns nil.
+func (t *Table) Each(total string, take func(Row) error) error {
+	var sums sums
+	for rows, rivals := newReader(t.body, t.separator), t.rivals(); ; {
+		start := rows.InputOffset()
+		cells, err := rows.Read()
+		if garbled, is := errors.AsType[*csv.ParseError](err); is {
+			return Refuse(t.above+garbled.StartLine, "a quotation mark is out of place; write out what a ditto mark stands for, or put the whole cell between quotation marks, and double those inside it")
+		} else if err != nil {
+			return t.checkSums(sums, total)
 		}
-	}
-}
-
-// isGap reports whether a row is empty, or repeats the headings, as sheets that are joined do.
-func (t *Table) isGap(cells []string) bool { return isBlank(cells) || slices.Equal(cells, t.Headings) }
-
-// Each calls take for every row that has something in it. An error of take's comes back with the line's number.
-func (t *Table) Each(take func(Row) error) error {
-	checks, gap, found := slices.Concat([]rowCheck{t.checkDittos}, t.unitChecks(), t.sideChecks(), t.rivalChecks()), false, false
-	for r, err := range t.records() {
-		if err != nil {
-			return err
-		} else if err := t.checkJoined(r.raw, r.typed, 1); err != nil {
-			return Refuse(r.line, "%v", err)
-		} else if t.isGap(r.cells) {
-			gap = true
+		for i := range cells {
+			cells[i] = strings.TrimSpace(cells[i])
+		}
+		if isBlank(cells) || slices.Equal(cells, t.Headings) { // Sheets that are joined repeat their headings.
 			continue
 		}
-		found, err = true, t.checkPlaces(r)
-		for i := 0; err == nil && i < len(checks); i++ {
-			err = checks[i](r.cells)
-		}
-		if err == nil {
-			err, gap = take(Row{r.line, r.cells[:len(t.Headings)], gap || r.typed[0] == '\n', t}), false
+		line, _ := rows.FieldPos(0)
+		row := Row{t.above + line, append(cells, make([]string, max(0, len(t.Headings)-len(cells)))...), t}
+		switch {
+		case !isBlank(row.Cells[len(t.Headings):]):
+			err = fmt.Errorf("it has %d cells, and the headings name %d; put a cell that contains %q between quotation marks", len(cells), len(t.Headings), t.separator)
+		case row.isTotal():
+			err = sums.mark(row)
+		case len(cells) < len(t.Headings):
+			err = fmt.Errorf("it has %d of the %d cells that the headings name; fill it out, or remove it", len(cells), len(t.Headings))
+		default:
+			typed := t.body[start:rows.InputOffset()]
+			row.Cells = row.Cells[:len(t.Headings)]
+			t.doubtCommas(row, typed)
+			t.doubtAccounts(row, typed)
+			err = cmp.Or(t.checkCells(row), t.checkRivals(row, rivals), take(row))
+			sums.add(row)
 		}
 		if err != nil {
-			return Refuse(r.line, "%v", err)
+			return Refuse(row.Line, "%v", err)
 		}
 	}
-	if !found {
-		return protocol.Errorf(BadCSV, "it has no rows below its headings")
+}
+
+// checkCells refuses a ditto mark that would become a name or a reference, and a second currency.
+func (t *Table) checkCells(row Row) error {
+	for at, cell := range row.Cells {
+		if t.columnAt(at).Name != "" && ditto.MatchString(cell) {
+			return fmt.Errorf("the column %.40q has a ditto mark (%.20s); write out what it stands for", t.Headings[at], cell)
+		} else if t.ofUnits[at] {
+			if err := t.checkUnit(row.Line, at, cell); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
+
+// ditto matches a cell that says only "the same as above". Two marks side by side are read as one cell that holds the separator.
+var ditto = regexp.MustCompile(`(?i)^(-?[\p{Pi}\p{Pf}"'„〃″′´^,;|]+-?|ditto\.?|dito|do\.|-do-|[ií]dem|same|(same )?as above)$`)
 
 func newReader(text string, separator rune) *csv.Reader {
 	r := csv.NewReader(strings.NewReader(text))

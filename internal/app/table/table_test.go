@@ -16,12 +16,14 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func read(file string) (rows []string, err error) {
-	source, err := table.Open([]byte(file), table.Column{Name: "name", Needed: true}, table.Column{Name: "limit", Also: []string{"credit limit"}, Needed: true, Amount: true, Results: []string{"pay", "due", "total", "take home"}})
+func read(file string) ([]string, error) { return readWith(file, "") }
+
+func readWith(file, total string) (rows []string, err error) {
+	source, err := table.Open([]byte(file), table.Column{Name: "name", Needed: true}, table.Column{Name: "limit", Also: []string{"credit limit"}, Needed: true, Amount: true, Results: []string{"pay", "due", "total", "home"}})
 	if err != nil {
 		return nil, err
 	}
-	err = source.Each(func(row table.Row) error {
+	err = source.Each(total, func(row table.Row) error {
 		limit, err := protocol.ParseAmount(row.Cell("limit"))
 		rows = append(rows, fmt.Sprintf("%s=%s", row.Cell("name"), limit))
 		return err
@@ -49,13 +51,13 @@ func TestAFileAsItIsReallySavedReadsLikeACleanOne(t *testing.T) {
 		"trailing commas":   "name,limit\nViña,1250.50,\nMill,7,\n",
 		"numbers beside":    "name,limit,plot\nViña,1250.50,250\nMill,\"7\",50\n",
 		"numbers before":    "name,hours,limit,note\nViña,40,1250.50,\nMill,40,7,paid\n",
-		"no thousands":      "name,year,gross,limit,tax\nViña,2027,900.00,1250.50,9\nMill,0,500.00,7,0\n",
 		"an address":        "name,limit,address\nViña,1250.50,\"12, High St,\nNorthby, AB1 2CD\n\"\nMill,7,\"\"\"\"\n",
 		"a currency":        "name,Limit (in EUR),currency\nViña,1250.50,EUR\nMill,7,eur\n",
 		"a date":            "name,Limit (EUR as of 31 Dec 2026)\nViña,1250.50\nMill,7\n",
 		"a sign":            "Name (in full),Limit (£),unit\nViña,1250.50,dairy\nMill,7,shop\n",
 		"an older limit":    "name,old limit,credit limit\nViña,5.00,1250.50\nMill,5.00,7\n",
-		"a measure beside":  "name,limit,note\nViña,1250.50,\nMill,7,50 kg\n",
+		"a total":           "name,limit\nViña,1250.50\nMill,7\n\nTOTAL:,\"1,257.50\"\n",
+		"a total aside":     "village;name;limit;note\nx;Viña;1250,50;\nx;Mill;7;\nTotal;;1257,50\n",
 		"two sheets":        "name,limit\nViña,1250.50\nname,limit\nMill,7\n",
 	} {
 		rows, err := read(file)
@@ -66,23 +68,16 @@ func TestAFileAsItIsReallySavedReadsLikeACleanOne(t *testing.T) {
 
 func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 	for file, want := range map[string]string{
-		"":                                            "must name the columns name and limit",
-		"PK\x03\x04\x00":                              "save it as CSV",
-		"name,limit\n\n":                              "no rows",
-		"Members\nname,credit\nMill,7":                "line 2: no column is called limit",
-		"name,limit,Limit\nMill,7,8":                  "line 1: two columns are called limit",
-		"Ada,5\nname,limit\nZoe,7":                    "line 1: it looks like a row",
-		"Title\n\nname,limit\n\nMill,\"1,500\"":       `line 5: "1,500" could be thousands or decimals`,
-		"name,limit\nMill,1,250.00":                   "line 2: it has 3 cells",
-		"name,limit,village\nMill,1,250.00,":          "line 2: it has 4 cells",
-		"name,limit,note\nMill,1,250.00":              "line 2: 1,250.00 could be one amount or two cells",
-		"name,limit,,\nAda,5,,\nMill,1,250,":          "line 3: 1,250 could be",
-		"name,limit,note\nMill, 12, 50":               "line 2: 12,50 could be",
-		"name,limit,note\nMill,1,250.00 EUR":          "line 2: 1,250.00 EUR could be",
-		"name,gross,limit,note\nMill,1,250.00,900.00": "line 2: 1,250.00 could be",
-		"name,Limit,team\nMill,500,12":                `save the column "Limit" with two decimals`,
-		"name,number,limit\nMill,7":                   "line 2: it has 2 of the 3 cells",
-		"name,limit,note\nMill,7,\"big\nAda,5,x":      "line 2: a quotation mark",
+		"":                                       "must name the columns name and limit",
+		"PK\x03\x04\x00":                         "save it as CSV",
+		"name,limit\n\n":                         "no rows",
+		"Members\nname,credit\nMill,7":           "line 2: no column is called limit",
+		"name,limit,Limit\nMill,7,8":             "line 1: two columns are called limit",
+		"name,limit\nMill,7\nTotal,8":            "line 3: it is marked as a total",
+		"Title\n\nname,limit\n\nMill,\"1,500\"":  `line 5: "1,500" could be thousands or decimals`,
+		"name,limit\nMill,1,250.00":              "line 2: it has 3 cells",
+		"name,number,limit\nMill,7":              "line 2: it has 2 of the 3 cells",
+		"name,limit,note\nMill,7,\"big\nAda,5,x": "line 2: a quotation mark",
 	} {
 		_, err := read(file)
 		fixture.WantCode(t, err, table.BadCSV)
@@ -98,21 +93,12 @@ func wantRefusals(t *testing.T, files map[string]string) {
 	}
 }
 
-func TestNoDittoMarkJoinsRowsOrBecomesAValue(t *testing.T) {
-	const joins = ": a quotation mark joins it"
+func TestNoDittoMarkBecomesAValue(t *testing.T) {
 	wantRefusals(t, map[string]string{
-		"name,limit,village\nElm,1,North\nOak,2,\"\nAsh,4,\"":      "line 3" + joins,
-		"name,limit,note\nOak,2,\"big\nAsh,$4,12\"":                "line 2" + joins,
-		"team;name;limit\n\";Oak;2\n\";Ash;4":                      "line 2" + joins,
-		"name\tlimit\tnote\nOak\t2\t\"\nAsh\t$4\t\"":               "line 2" + joins,
-		"name,limit,note\nOak,2,\"big\nElm,3,\nAsh,4,pipe of 12\"": "line 2" + joins,
-		"name,note,limit\nOak,\"big,2\nAsh,12\",4":                 "line 2" + joins,
-		"name,limit\n\"Oak,2\nAsh\",4":                             "line 2" + joins,
-		"name,limit,\"note\nOak,2,x\"\nAsh,4,":                     "line 1" + joins,
-		"name,limit\nOak,2\n\"\"\"\",4":                            `line 3: the column "name" has a ditto mark`,
-		"name,limit\nOak,2\n〃,4":                                   "ditto mark",
-		"name,limit\nOak,2\n-”-,4":                                 "ditto mark",
-		"name,limit\nOak,2\nDitto,4":                               "ditto mark",
+		"name,limit\nOak,2\n\"\"\"\",4": `line 3: the column "name" has a ditto mark`,
+		"name,limit\nOak,2\n〃,4":        "ditto mark",
+		"name,limit\nOak,2\n-”-,4":      "ditto mark",
+		"name,limit\nOak,2\nDitto,4":    "ditto mark",
 	})
 }
 
@@ -121,7 +107,7 @@ func TestAmountsAreReadOnlyAsWholeUnitsOfOneCurrency(t *testing.T) {
 		"All figures in thousands\nname,limit\nOak,2": "line 1",
 		"name;limit;cents\nOak;2;50":                  "a part of each amount",
 		"name,limit,unit\nOak,200,cents":              `line 2: its unit is "cents"`,
-		"name,limit,currency\nOak,2,EUR\nAsh,2,USD":   `line 3: its unit is "USD"`,
+		"name,limit,currency\nOak,2,EUR\nAsh,2,USD":   "line 3: the file names different units",
 		"name,limit,note\nOak,12,50 EUR":              "could be one amount",
 		"name,limit,note\nOak,1.250.000,50":           "could be one amount",
 		"name,limit,note\nOak,1,250/-":                "could be one amount",
@@ -152,59 +138,29 @@ func TestAColumnThatRevisesOrWorksOutTheAmountIsNotLeftOut(t *testing.T) {
 	wantRefusals(t, files)
 }
 
-func TestNoRowBesideOrAboveTheTableIsLeftOut(t *testing.T) {
-	wantRefusals(t, map[string]string{
-		"name;limit;;;\nOak;2;;Ash;2":            "line 2: it seems to have a second row",
-		"name;limit;name 2;limit 2\nOak;2;Ash;2": "line 2: it seems to have a second row",
-		";;name;limit\nAsh;2;Oak;2":              "line 2: it seems to have a second row",
-		"Ash;1,500\nname;limit\nOak;2":           "line 1: it looks like a row",
-		"Ash;€12\nname;limit\nOak;2":             "line 1: it looks like a row",
-	})
-}
-
-func TestARowAboveTheHeadingsIsSeenWhateverItsSeparator(t *testing.T) {
-	files := map[string]string{"Ash,12,North\nname;limit;village\nOak;2;": "line 1: it looks like a row"}
-	for _, row := range []string{"Ash;12", "Ash;12,50", "Ash\t12", "Ash|12", "Ash 12.50", "Ash   12", `"Ash;12,50",`, "Ash;12,,", "Tom Page;2000", "Ash,2027"} {
-		files[row+"\nname,limit\nOak,2"] = "line 1: it looks like a row"
-	}
-	wantRefusals(t, files)
-}
-
-func TestAnAmountThatACommaCutIsSeenWhateverFollowsIt(t *testing.T) {
-	files := map[string]string{"name,limit,hours,note\nOak,380,40,38\nElm,400,40,wages": "line 2: 380,40 could be"}
-	for _, amount := range []string{"1,250 wages", "1,250wages", "1,250-wages", "1,250;wages", "1,250 2027-01", "12,500 for the roof", "12,50 bonus", "12,5 wages", "12,50 Week Three", "12,50 milk"} {
-		files["name,limit,note\nOak,"+amount+"\nElm,380.00,120 eggs\nAsh,9.00,milk"] = "line 2: " + amount + " could be"
-	}
-	wantRefusals(t, files)
-}
-
-func TestNumbersSideBySideAreReadIfTheRestOfTheFileExplainsThem(t *testing.T) {
-	for headings, rows := range map[string]string{
-		"hours": "400,40|380,38", "tax": "400,120|380,95.5", "plot": "400,7|380,12", "phone": "400,555 0142|380,5550199", "approved": "400,1|380,1",
-		"address": "400,12 high st|380,221 long rd", "note": "400,12 eggs|380,250 g butter", "notes": "400,12 kg|380,250 g butter", "when": "400,12 Jan|380,03/2027", "for": "400,8 Jan wages|380,8 Jan wages",
-		"recovery": "400,12c0ffee5d88b01a|380,7e55aa01bc3d9f02|1,195d88b0aa7c31fe", "email": "400,12oaks@example.org|380,",
-		"ref": "400,101|380,102", "card": "400,14|380,11|90,12", "hours,ref": "400,40,20451|380,38,31007",
-		"memo": "400,117|380,240|1250,388", "details": "400,12 eggs|380,milk|95.5,2 goats",
-	} {
-		got, err := read("name,limit," + headings + strings.ReplaceAll("|"+rows, "|", "\nOak,"))
-		if assert.NoError(t, err, headings) {
-			assert.Equal(t, []string{"Oak=400.00", "Oak=380.00"}, got[:2])
+func TestAWholeAmountBeforeADigitIsReadOnlyWithTheRightTotal(t *testing.T) {
+	for _, rest := range []string{"50", " 50", "2 goats", "10 eggs", "117", "250.00 EUR", "250;wages", "5k", "12 Jan", "2027-01-08", "555 0142", "50,"} {
+		file := "name,limit,note\nElm,20.25,\nOak,380," + rest
+		_, err := read(file)
+		fixture.WantCode(t, err, table.TotalNeeded)
+		require.ErrorContains(t, err, "line 3: 380,")
+		_, wrong := readWith(file, "400.75")
+		fixture.WantCode(t, wrong, table.BadCSV)
+		require.NotContains(t, err.Error()+wrong.Error(), "400.25")
+		require.Equal(t, []string{"Elm=20.25", "Oak=380.00"}, fixture.Must(readWith(file, "400,25")))
+		for _, plain := range []string{strings.ReplaceAll(file, ",", "\t"), strings.Replace(file, "380", "380.00", 1), strings.Replace(file, "380", `"380"`, 1)} {
+			require.Equal(t, []string{"Elm=20.25", "Oak=380.00"}, fixture.Must(read(plain)))
 		}
 	}
+	_, err := read("name,gross,limit,note\nMill,1,250.00,900.00")
+	require.ErrorContains(t, err, "line 2: 1,250.00 could be")
 }
 
-func TestNumbersSideBySideAreRefusedIfNothingShowsThatTheyAreTwo(t *testing.T) {
-	for headings, files := range map[string][]string{
-		"ref": {"125,432|231,874|118,500", "412,50 repairs|380,wages", "412,37 repairs|380,40 hours", "412,8 repairs", "412,8|380,wages", "1,5k", "412,50 20451",
-			"412,50|380.25,101", "412,50|380,101|400,102|410,103", "410,50|380,49|400,50|410,51", "412,50 repairs|380.00,12 eggs", "412,25 January wages|380,wages"},
-		"note":      {"412,5 eggs", "412,10 eggs", "412,50 eggs", "412,02 goats", "412,2goats", "412,2 goats|380.00,wages"},
-		"hours":     {"410,50|380,", "410,05|380,40", "410,50|380.00,40", "15,500|9500,40", "15,250.75|380,40"},
-		"hours,ref": {"410,50,38|380,25,40"}, "month,ref": {"410,75,May|380,99,May"},
-	} {
-		for _, rows := range files {
-			_, err := read("name,limit," + headings + strings.ReplaceAll("|"+rows, "|", "\nOak,"))
-			assert.Regexp(t, "line 2: .* could be one amount", err, rows)
-		}
+func TestAnyFileMayBeGivenATotal(t *testing.T) {
+	require.Len(t, fixture.Must(readWith(clean, "1,257.50")), 2)
+	for total, want := range map[string]string{"1257": "add up to 1257.50, and not to the 1257.00", "0": "not to the 0.00", "lots": `the total "lots" is not an amount`} {
+		_, err := readWith(clean, total)
+		require.ErrorContains(t, err, want)
 	}
 }
 
@@ -220,22 +176,19 @@ func TestAScaleIsSeenInATitleOrBesideTheAmount(t *testing.T) {
 		"name,limit,\nOak,200,cents":                "line 2: its unit",
 		"name,limit,currency\nOak,200,GBp":          "line 2: its unit",
 		"name,limit,currency\nOak,200,ct":           "line 2: its unit",
-		"name,limit,\nOak,2,EUR\nAsh,2,USD":         "line 3: its unit",
+		"name,limit,\nOak,2,EUR\nAsh,2,USD":         "line 3: the file names different units",
 	})
 }
 
 func TestWhatChangesNoAmountIsPassedOver(t *testing.T) {
 	files := []string{
-		"With the rise of 3 per cent\nname,limit\nMill,7",
-		"Ten Cent Store\nPrepared by Mrs Pence\nMembers, 2027\nPage; 1\nname,limit\nMill,7",
+		"Members, 2027\nPage; 1\nAll amounts in tallies\nname,limit\nMill,7",
 		"name,town,limit,address,plot\nMill,x,7,\"Flat 2\n14 Quay Rd, Northby\",1",
-		"In euros and cents\nname,limit\nMill,7",
 		"name;net;vat;limit\nMill;6;1;7",
+		"name;limit 2026;limit\nMill;6;7",
 		"name;limit;start;end\nMill;7;9;17",
 		"name;limit;due;running total;pay period\nMill;7;01.02.2027;70;3",
-		"name;limit 2026;limit\nMill;6;7",
 		"name;credit limit;limit used\nMill;7;2",
-		"name,limit,\nMill,7,owes a few cents",
 		"name,limit,address\nMill,7,\"Mill Farm\nUnit 2, 14 Quay Rd, Northby\"",
 	}
 	for note := range strings.SplitSeq("tallies|in acorns|in points|руб.|Punkte|M-Pesa|max 1000|for 40 hours|incl. 20% VAT|credit units|Ferrowmere credits|monthly|after tax|incl. VAT|max|Jan-27|2027-01|Q1|1-7 Jan|week ending 8 Jan|enero|zł|S/|FCFA", "|") {
@@ -245,6 +198,15 @@ func TestWhatChangesNoAmountIsPassedOver(t *testing.T) {
 		if rows, err := read(file); assert.NoError(t, err, file) {
 			assert.Equal(t, []string{"Mill=7.00"}, rows, file)
 		}
+	}
+}
+
+func TestWhatMightChangeAnAmountIsPassedOverWithTheRightTotal(t *testing.T) {
+	for _, file := range []string{
+		"With the rise of 3 per cent\nname,limit\nMill,7", "Ten Cent Store\nPrepared by Mrs Pence\nname,limit\nMill,7", "In euros and cents\nname,limit\nMill,7",
+		"name;limit;new limit\nMill;7;6", "name,limit,\nMill,7,owes a few cents",
+	} {
+		require.Equal(t, []string{"Mill=7.00"}, fixture.Must(readWith(file, "7")), file)
 	}
 }
 

@@ -25,7 +25,7 @@ func TestAClerksImportThatExpiredPartDoneOpensOnlyWhatIsLeft(t *testing.T) {
 			for i := range protocol.MaxOpenings + 1 {
 				file.Text += fmt.Sprintf("Member %d,1\n", i)
 			}
-			ref := fixture.Must(clerk.Import(t.Context(), file))
+			ref := fixture.Must(clerk.Import(t.Context(), counted(file)))
 			part := fixture.Must(clerk.entry(t.Context(), ref)).Orders[0].Without(nil)
 			part.Sign(committee.Founding.Ledger, key)
 			first := fixture.Must(clerk.client.SubmitOrder(t.Context(), part)).Result.Account
@@ -35,7 +35,7 @@ func TestAClerksImportThatExpiredPartDoneOpensOnlyWhatIsLeft(t *testing.T) {
 			if removed {
 				fixture.Must(clerk.Discard(t.Context(), ref))
 			}
-			again := fixture.Must(clerk.Import(t.Context(), file))
+			again := fixture.Must(clerk.Import(t.Context(), counted(file)))
 			_, err := clerk.Approve(t.Context(), Approval{Ref: again})
 			require.NoError(t, err)
 			opened := fixture.Must(clerk.entry(t.Context(), again)).Opened
@@ -52,7 +52,7 @@ func TestAProposedImportThatTheInboxHasDroppedIsDraftedAgainAndOpensOnlyWhatIsLe
 	for i := range protocol.MaxOpenings + 1 {
 		file.Text += fmt.Sprintf("Member %d,1\n", i)
 	}
-	ref := fixture.Must(ada.Import(t.Context(), file))
+	ref := fixture.Must(ada.Import(t.Context(), counted(file)))
 	fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
 	part := fixture.Must(ada.entry(t.Context(), ref)).Orders[:1]
 	part.Sign(committee.Founding.Ledger, committee.Stewards...)
@@ -63,7 +63,7 @@ func TestAProposedImportThatTheInboxHasDroppedIsDraftedAgainAndOpensOnlyWhatIsLe
 	}
 	fixture.Must(ada.client.Latest(t.Context()))
 	require.Equal(t, gone, fixture.Must(ada.entry(t.Context(), ref)).State)
-	again := fixture.Must(ada.entry(t.Context(), fixture.Must(ada.Import(t.Context(), file))))
+	again := fixture.Must(ada.entry(t.Context(), fixture.Must(ada.Import(t.Context(), counted(file)))))
 	require.Equal(t, draft, again.State)
 	again.Orders.Sign(committee.Founding.Ledger, committee.Stewards...)
 	opened := fixture.Must(again.Orders.Propose(t.Context(), ada.client, ada.key)).Opened

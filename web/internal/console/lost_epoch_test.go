@@ -98,7 +98,7 @@ func TestAnOrderThatAnAcceptedLossTookIsNotShownAsDoneAndItsImportCanBeGivenAgai
 			return Steward{Open(c.Founding, clienttest.Nodes{Committee: c}, drafts.Clone(), c.Now), c.Stewards[steward]}
 		}
 		importIn := func(s Steward, c *ledgertest.Committee) Paper {
-			ref := fixture.Must(s.Import(t.Context(), file))
+			ref := fixture.Must(s.Import(t.Context(), counted(file)))
 			fixture.Must(s.Approve(t.Context(), Approval{Ref: ref}))
 			fixture.Must(consoleOf(c, 1).Approve(t.Context(), Approval{Ref: ref}))
 			return s.view(fixture.Must(s.entry(t.Context(), ref)))

@@ -19,7 +19,7 @@ func TestAnImportIsNotSignedWithANamesakeThatItsPageDidNotShow(t *testing.T) {
 		return Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), committee.Stewards[i]}
 	}
 	ada, ben := browser(0), browser(1)
-	ref := fixture.Must(ada.Import(t.Context(), MemberFile{Text: "name,limit\nBo,1\nCy,1\nDi,1\n"}))
+	ref := fixture.Must(ada.Import(t.Context(), counted(MemberFile{Text: "name,limit\nBo,1\nCy,1\nDi,1\n"})))
 	page := func(s Steward) Approval { return Approval{ref, fixture.Must(s.Review(t.Context(), ref)).Namesakes} }
 	for _, turn := range []struct {
 		signer        Steward

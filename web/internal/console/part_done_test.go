@@ -25,7 +25,7 @@ func TestAClerksSameFileNeedsOnlyTheAllowanceForWhatIsLeft(t *testing.T) {
 		file.Text += fmt.Sprintf("Member %d,1\n", i)
 	}
 	open := func(clerk Steward) []protocol.AccountID {
-		ref, err := clerk.Import(t.Context(), file)
+		ref, err := clerk.Import(t.Context(), counted(file))
 		require.NoError(t, err)
 		fixture.Must(clerk.Approve(t.Context(), Approval{Ref: ref}))
 		return fixture.Must(clerk.entry(t.Context(), ref)).Opened
@@ -34,7 +34,7 @@ func TestAClerksSameFileNeedsOnlyTheAllowanceForWhatIsLeft(t *testing.T) {
 	require.Len(t, first, 500)
 	require.Equal(t, first, open(browser()))
 
-	_, err := browser().Import(t.Context(), MemberFile{Text: file.Text + "Another,1\n"})
+	_, err := browser().Import(t.Context(), counted(MemberFile{Text: file.Text + "Another,1\n"}))
 	fixture.WantCode(t, err, protocol.BeyondClerk)
 }
 
@@ -43,7 +43,7 @@ func TestAnImportHandsOutNoInvitationThatHasEnded(t *testing.T) {
 	appoint := protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1_00, Accounts: 9}}
 	committee.Order(appoint)
 	clerk := Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), key}
-	ref := fixture.Must(clerk.Import(t.Context(), MemberFile{Text: "name,limit\nElm,1\nOak,1\n"}))
+	ref := fixture.Must(clerk.Import(t.Context(), counted(MemberFile{Text: "name,limit\nElm,1\nOak,1\n"})))
 	fixture.Must(clerk.Approve(t.Context(), Approval{Ref: ref}))
 	require.Equal(t, 2, strings.Count(fixture.Must(clerk.Invitations(t.Context(), Mailing{ref, "#invited/"})), "#invited/"))
 	paper := fixture.Must(clerk.entry(t.Context(), ref))

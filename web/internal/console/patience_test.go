@@ -40,7 +40,7 @@ func TestAnImportIsApprovedOverASlowLinkAndASilentOneIsGivenUp(t *testing.T) {
 		for i := range protocol.MaxOpenings + 1 {
 			file.Text += fmt.Sprintf("Member %d,100\n", i)
 		}
-		ref := fixture.Must(ada.Import(t.Context(), file))
+		ref := fixture.Must(ada.Import(t.Context(), counted(file)))
 		fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
 		approve := SignedIn(ben.Console, Steward.Approve)
 

@@ -38,7 +38,7 @@ type Warnings struct {
 
 // CheckImport reads a file of members. It looks for no duplicates in one that Import will refuse as too long, or has taken before.
 func (s Steward) CheckImport(ctx context.Context, file MemberFile) (found Warnings, err error) {
-	list, err := steward.ParseMembers([]byte(file.Text))
+	list, err := steward.ParseMembers([]byte(file.Text), file.Figures)
 	if err != nil {
 		return found, err
 	}

@@ -40,7 +40,7 @@ func TestTheClerkIsNotToldThatAProposalWhichItCannotSeeIsGone(t *testing.T) {
 	committee.Order(protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1, Accounts: 1}})
 	browser := Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now)
 	ada := Steward{browser, committee.Stewards[0]}
-	fixture.Must(ada.Approve(t.Context(), Approval{Ref: fixture.Must(ada.Import(t.Context(), MemberFile{Text: "Name,Limit\nAna,1\n"}))}))
+	fixture.Must(ada.Approve(t.Context(), Approval{Ref: fixture.Must(ada.Import(t.Context(), counted(MemberFile{Text: "Name,Limit\nAna,1\n"})))}))
 	require.EqualValues(t, "waiting", fixture.Must(ada.Papers(t.Context(), None{}))[0].State)
 	require.EqualValues(t, "proposed", fixture.Must(Steward{browser, key}.Papers(t.Context(), None{}))[0].State)
 }
@@ -50,7 +50,7 @@ func TestAfterALossNobodyButItsDrafterIsOfferedToRemoveAPaperWithInvitations(t *
 	committee.Order(protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1, Accounts: 1}})
 	browser := Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now)
 	ada := Steward{browser, committee.Stewards[0]}
-	ref := fixture.Must(ada.Import(t.Context(), MemberFile{Text: "Name,Limit\nAna,1\n"}))
+	ref := fixture.Must(ada.Import(t.Context(), counted(MemberFile{Text: "Name,Limit\nAna,1\n"})))
 	fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
 	fixture.Must(Steward{browser, committee.Stewards[1]}.Approve(t.Context(), Approval{Ref: ref}))
 	committee.Order(protocol.Action{Kind: protocol.Recover, Committee: fixture.Committee(1, 7), Archives: []int{0, 1, 2, 3, 4}})
@@ -65,7 +65,7 @@ func TestTheClerkIsNotOfferedToRemoveAStewardsDraftWithInvitations(t *testing.T)
 	committee.Order(protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1, Accounts: 1}})
 	browser := Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now)
 	ada := Steward{browser, committee.Stewards[0]}
-	fixture.Must(ada.Import(t.Context(), MemberFile{Text: "Name,Limit\nAna,1\n"}))
+	fixture.Must(ada.Import(t.Context(), counted(MemberFile{Text: "Name,Limit\nAna,1\n"})))
 	require.True(t, fixture.Must(ada.Papers(t.Context(), None{}))[0].Removable)
 	require.False(t, fixture.Must(Steward{browser, key}.Papers(t.Context(), None{}))[0].Removable)
 }

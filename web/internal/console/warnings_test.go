@@ -21,15 +21,15 @@ func browserOf(committee *ledgertest.Committee, i int) Steward {
 func TestAFileThatWasImportedIsNotOfferedAsNew(t *testing.T) {
 	committee := ledgertest.New(t)
 	ada, file := browserOf(committee, 0), MemberFile{Text: "name,balance,limit\nBo,-5.00,9.00\nCy,5.00,9.00\n"}
-	ref := fixture.Must(ada.Import(t.Context(), file))
+	ref := fixture.Must(ada.Import(t.Context(), counted(file)))
 	fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
 	fixture.Must(browserOf(committee, 1).Approve(t.Context(), Approval{Ref: ref}))
 
-	_, err := browserOf(committee, 0).CheckImport(t.Context(), file)
+	_, err := browserOf(committee, 0).CheckImport(t.Context(), counted(file))
 	fixture.WantCode(t, err, protocol.AlreadyImported)
 
 	require.False(t, ada.view(fixture.Must(ada.entry(t.Context(), ref))).ChosenAgain)
-	require.Equal(t, ref, fixture.Must(ada.Import(t.Context(), file)))
+	require.Equal(t, ref, fixture.Must(ada.Import(t.Context(), counted(file))))
 	require.True(t, ada.view(fixture.Must(ada.entry(t.Context(), ref))).ChosenAgain)
 }
 

@@ -80,7 +80,7 @@ func TestAnImportThatIsCutShortGivesTheRightInvitationsAndCanBeFinished(t *testi
 	for i := range protocol.MaxOpenings + 1 {
 		file.Text += fmt.Sprintf("Member %d,100\n", i)
 	}
-	ref := fixture.Must(ada.Import(t.Context(), file))
+	ref := fixture.Must(ada.Import(t.Context(), counted(file)))
 	fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
 	last := fixture.Must(ben.entry(t.Context(), ref)).Orders[1]
 	last.Sign(committee.Founding.Ledger, ben.key)
@@ -94,7 +94,7 @@ func TestAnImportThatIsCutShortGivesTheRightInvitationsAndCanBeFinished(t *testi
 	require.Equal(t, committee.Account(account).Recovery, fixture.Must(protocol.ParseRecoveryKey(part[0][3])).Public())
 
 	committee.Amend(func(b *protocol.Bylaws) { b.Threshold = 1 })
-	again := fixture.Must(ada.Import(t.Context(), file))
+	again := fixture.Must(ada.Import(t.Context(), counted(file)))
 	require.NotEqual(t, ref, again)
 	fixture.Must(ada.Approve(t.Context(), Approval{Ref: again}))
 	whole := invitations(again)

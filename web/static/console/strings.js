@@ -102,6 +102,12 @@ const words = {
     about: "Choose a CSV file whose first line names the columns “name” and “limit”. To move in from older books, add “balance” and “member_no”. The balances must add up to zero. Every line is checked before any account is opened.",
     example: "name,limit,balance,member_no\nAda Thorne,500.00,-75.00,17\nThe Mill,2000.00,75.00,18",
     choose: "Choose a CSV file",
+    members: "Number of members",
+    membersHint: "Take this from your register, and not from the file's rows, so that no subtotal can become a member.",
+    total: "Total of the limits",
+    /** @param {boolean} needed */
+    totalHint: (needed) => `${needed ? "" : "This is optional. "}The file is refused unless its limits add up to this.`,
+    check: "Check the file",
     ref: "Reference, for further books",
     refHint: "Leave this empty, unless an import was undone, or other members have brought their balances before these.",
     /** @type {(rows: string, debts: string) => string} */
@@ -393,6 +399,8 @@ const words = {
     name_used: () => "Something else has been done under that reference, so nothing has changed.",
     duplicates: (why) => `This was not sent: ${why}, and this page did not warn of that. Open the order again from Orders, and check the names that it lists.`,
     bad_csv: (why) => `The file cannot be used: ${why}.`,
+    total_needed: (why) => `A figure is needed: ${why}.`,
+    members_needed: (why) => `A figure is needed: ${why}.`,
     already_imported: (why) => `The file cannot be used: ${why}.`,
     unbalanced: (why) => `That cannot be ordered: ${why}.`,
     newer_version: (why) => `That cannot be done yet: ${why}.`,

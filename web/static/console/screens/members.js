@@ -72,12 +72,39 @@ async function unfinishedMove() {
   );
 }
 
+/**
+ * Reads a chosen file with `read`, and asks in `place` for the figures that it must agree with, if it needs any.
+ * @param {HTMLElement} place
+ * @param {boolean} hasMembers whether the file is a list of members
+ * @param {(figures: object) => Promise<unknown>} read
+ */
+async function withFigures(place, hasMembers, read) {
+  fill(place);
+  try {
+    await read({});
+  } catch (error) {
+    const needsTotal = error.code === "total_needed";
+    if (!needsTotal && error.code !== "members_needed") throw error;
+    fill(place, h("div.card.stack.narrow", {},
+      needsTotal && notice("warn", explain(error.code, error.message)),
+      form({
+        fields: [
+          hasMembers && field("members", t.import.members, { required: true, inputmode: "numeric", hint: t.import.membersHint }),
+          field("total", t.import.total, { required: needsTotal, inputmode: "decimal", hint: t.import.totalHint(needsTotal) }),
+        ],
+        label: t.import.check, submit: read, explain,
+      }),
+    ));
+    place.querySelector("input")?.focus();
+  }
+}
+
 export function importMembers() {
   const warning = h("div.stack", { "aria-live": "polite" });
   const reference = field("ref", t.import.ref, { hint: t.import.refHint });
-  async function take(text) {
-    fill(warning);
-    const file = { text, ref: reference.querySelector("input")?.value };
+  const take = (text) => withFigures(warning, true, (figures) => check(text, figures));
+  async function check(text, figures) {
+    const file = { text, ...figures, ref: reference.querySelector("input")?.value };
     const review = async () => go(`order/${(await call("import", file)).id}`);
     const { duplicates, unused } = await call("checkImport", file);
     if (!duplicates && !unused) return review();
@@ -103,10 +130,10 @@ export function importMembers() {
 
 export function limits() {
   const preview = h("div.stack", { "aria-live": "polite" });
-  async function take(text) {
-    fill(preview);
-    const changes = await call("previewLimits", { text });
-    const review = async () => go(`order/${(await call("draftLimits", { text })).id}`);
+  const take = (text) => withFigures(preview, false, (figures) => show({ text, ...figures }));
+  async function show(file) {
+    const changes = await call("previewLimits", file);
+    const review = async () => go(`order/${(await call("draftLimits", file)).id}`);
     fill(preview, h("p", {}, t.limits.changes(count(changes.length))), changes.length > 0 && [
       h("div.buttons", {}, action(t.review, review, ".primary")),
       table([

@@ -1,0 +1,162 @@
+package table
+
+import (
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// The reader never chooses between two readings of a file. It takes each cell as it stands, and if anything could have
+// been meant otherwise, it asks for the total. Only the file's author knows that, so no refusal gives it away.
+
+// TotalNeeded is the refusal of a file that is read only with its total. Its message says why.
+const TotalNeeded protocol.Code = "total_needed"
+
+func (t *Table) doubtf(line int, format string, args ...any) {
+	if t.doubt == nil {
+		t.doubt = Refuse(line, format, args...)
+	}
+}
+
+// doubtCommas notes a whole amount before a cell that begins with a digit. A comma that is typed inside a number cuts it in two,
+// and if the row's last cell is left out too, it has the right width. A cut in an earlier column moves the amount one place on.
+func (t *Table) doubtCommas(row Row, typed string) {
+	if t.separator != ',' || t.doubt != nil {
+		return
+	}
+	for at, cell := range row.Cells[:len(row.Cells)-1] {
+		own, next := t.columnAt(at), row.Cells[at+1]
+		if c := t.columnAt(at + 1); c.Account || c.Keys { // The end of an amount is neither, and is refused there.
+			continue
+		} else if !startsWithDigit(next) || !wholeNumber.MatchString(cell) || !strings.Contains(strings.ReplaceAll(typed, " ", ""), strings.ReplaceAll(cell+","+next[:1], " ", "")) {
+			continue // The last means that a quotation mark stands between them.
+		}
+		if place := t.places[t.columns[1].Name]; own.Amount || own.Name == "" && at < place && place+1 < len(row.Cells) && isAmount(row.Cells[place+1]) {
+			t.doubtf(row.Line, "%s,%.40s could be one amount or two cells", cell, next)
+		}
+	}
+}
+
+var wholeNumber = regexp.MustCompile(`^[^\d.,]*\d(\d|[\pZ'’.]\d{3}|[\pZ'’]\d\d)*$`)
+
+func startsWithDigit(cell string) bool { return cell != "" && '0' <= cell[0] && cell[0] <= '9' }
+
+func isAmount(cell string) bool {
+	_, err := protocol.ParseSignedAmount(cell)
+	return err == nil
+}
+
+var (
+	// factor matches a scale that is written in digits or signs, and statedUnit captures what a title says that its numbers are in.
+	factor = regexp.MustCompile(`(?i)(\b(in|en|em|x|by|of|times|1/)|[×*÷(]) ?(\pL+|\p{Sc})? ?10?[,.' ]?00+(\D|$)|(^|\D)['’]000|[\p{Sc}(]000|[¢￠]|` +
+		`\b(?-i:[kKmMT](EUR|USD|GBP|[€$£]))|(\b(in|en|em) |\()(c|cts?|p|k|m|mn|mio|mil|miles|mille|mila|minor|sen|fen|fils|[öø]re)\b`)
+	statedUnit = regexp.MustCompile(`(?i)\b(?:(?:amounts|figures|values|sums)(?: are)?(?: shown| given| stated)? in|currency:) ([^-–,;.()\t|"]+)`)
+	number     = regexp.MustCompile(`\d+`)
+)
+
+// doubtTitle notes a title that may give the amounts a scale, or that may be a row, as after sorting a whole sheet. It is given the headings too.
+func (t *Table) doubtTitle(top string) {
+	for i, line := range strings.Split(top, "\n") {
+		if t.hasAccount(line) && len(number.FindAllString(line, 2)) == 2 {
+			t.doubtf(i+1, "it looks like a row, but the rows begin below line %d", t.above)
+		} else if i+1 >= t.line {
+			continue
+		}
+		listed := true
+		if stated := statedUnit.FindStringSubmatch(line); stated != nil {
+			_, listed = unitIn(stated[1], false)
+		}
+		if !listed || HasWord(line, scaleWords...) || factor.MatchString(line) {
+			t.doubtf(i+1, "%.60q may change what the numbers below it mean", line)
+		}
+	}
+}
+
+// doubtAccounts notes an account that would be left out: in a second list beside the first, or in rows that two ditto marks have joined.
+func (t *Table) doubtAccounts(row Row, typed string) {
+	hasLines := strings.Contains(strings.Trim(typed, "\n"), "\n")
+	for at, cell := range row.Cells {
+		if (t.beside[at] || hasLines && !t.columnAt(at).Account) && t.hasAccount(cell) {
+			t.doubtf(row.Line, "the account in %.40q may belong to a row of its own", cell)
+		}
+	}
+}
+
+// hasAccount is false in a list of members, whose number shows any row that is left out.
+func (t *Table) hasAccount(text string) bool {
+	return t.columns[0].Account && slices.ContainsFunc(append(number.FindAllString(text, -1), text), func(digits string) bool {
+		_, err := protocol.ParseAccount(digits)
+		return err == nil
+	})
+}
+
+// isTotal reports whether a row is marked as a total, in place of a name or an account.
+func (r Row) isTotal() bool {
+	key := r.table.columns[0]
+	who := r.Cell(key.Name)
+	if who == "" {
+		return slices.ContainsFunc(r.Cells, marksTotal)
+	}
+	return marksTotal(who) || key.Account && marksTotal(r.Cells[0]) && !r.table.hasAccount(who) // A spreadsheet may add up the accounts too.
+}
+
+func marksTotal(cell string) bool {
+	words := slices.DeleteFunc(protocol.Words(cell), func(word string) bool { return slices.Contains(totalledWords, word) })
+	return len(words) == 1 && slices.Contains(totalWords, words[0])
+}
+
+// sums are what the rows so far add up to.
+type sums struct {
+	rows       int
+	all, group protocol.Amount // the second since the last marked total
+	// others are the marked totals that were neither, and so must be of the whole file.
+	others []Row
+}
+
+func (r Row) amount() (protocol.Amount, error) {
+	return protocol.ParseAmount(r.Cell(r.table.columns[1].Name))
+}
+
+func (s *sums) add(row Row) {
+	const most = math.MaxInt64 - protocol.MaxAmount
+	amount, _ := row.amount() // its reader refuses a bad one
+	s.rows, s.all, s.group = s.rows+1, min(s.all+amount, most), min(s.group+amount, most)
+}
+
+func (s *sums) mark(row Row) error {
+	if row.Cell(row.table.columns[1].Name) == "" {
+		return nil
+	}
+	amount, err := row.amount()
+	if amount != s.all && amount != s.group {
+		s.others = append(s.others, row)
+	}
+	s.group = 0
+	return err
+}
+
+func (t *Table) checkSums(s sums, total string) error {
+	what := t.columns[1].Name + "s"
+	stated, err := protocol.ParseAmount(total)
+	switch given := strings.TrimSpace(total) != ""; {
+	case s.rows == 0:
+		return protocol.Errorf(BadCSV, "it has no rows below its headings")
+	case !given && t.doubt != nil:
+		return protocol.Errorf(TotalNeeded, "%v, so the file is read only with the total of its %s", t.doubt, what)
+	case given && err != nil:
+		return protocol.Errorf(BadCSV, "the total %v", err)
+	case given && stated != s.all && t.doubt != nil:
+		return protocol.Errorf(BadCSV, "%v, and the %s do not add up to the %s that you stated; write each like 12.50, on a row of its own", t.doubt, what, stated)
+	case given && stated != s.all:
+		return protocol.Errorf(BadCSV, "its %s add up to %s, and not to the %s that you stated", what, s.all, stated)
+	}
+	for _, row := range s.others {
+		if amount, _ := row.amount(); amount != s.all {
+			return Refuse(row.Line, "it is marked as a total, but the other rows do not add up to its %s; a row may be missing or mistyped", amount)
+		}
+	}
+	return nil
+}
