@@ -81,7 +81,7 @@ func TestLong_ACommitteeOfTheFirstReleaseIsUpgradedToTheNewestRules(t *testing.T
 	}
 	r.finish(2, 3)
 	r.write("members.csv", "name,balance,limit\nAda,5,9\nBen,-5,9\n")
-	r.says(r.text("account import STEWARD members.csv"), "5.00 above zero")
+	r.says(r.text("account import STEWARD members.csv --members 2 --total 18"), "5.00 above zero")
 	r.auditAll()
 }
 
@@ -105,11 +105,11 @@ func TestLong_ACommitteeOfTheSecondReleaseIsUpgradedInTheMiddleOfAMove(t *testin
 	r.eventually("the first part", func() bool { return r.do("overview STEWARD").Accounts.(float64) > 2 })
 	_, _ = run.Process.Kill(), run.Wait() // It may have ended.
 	t.Logf("the release had opened %v accounts", r.old.do("overview STEWARD").Accounts)
-	r.says(r.text("account import STEWARD members.csv"), "Imported 12000 accounts", "6000.00 above zero")
+	r.says(r.text("account import STEWARD members.csv --members 12000 --total 1200000"), "Imported 12000 accounts", "6000.00 above zero")
 
 	r.write("again.csv", "name,balance,limit\nAda,5,9\nBen,-5,9\n")
-	r.says(r.refused("already_imported", "account import STEWARD again.csv").Message, "rules change --to 3")
-	r.says(r.refused("newer_version", "account import STEWARD again.csv --ref ferry").Message, "rules change --to 3")
+	r.says(r.refused("already_imported", "account import STEWARD again.csv --members 2 --total 18").Message, "rules change --to 3")
+	r.says(r.refused("newer_version", "account import STEWARD again.csv --members 2 --total 18 --ref ferry").Message, "rules change --to 3")
 	r.refused("newer_version", "account undo-import STEWARD")
 
 	r.Nodes[0].Stop()
@@ -119,9 +119,9 @@ func TestLong_ACommitteeOfTheSecondReleaseIsUpgradedInTheMiddleOfAMove(t *testin
 
 	r.finish(0, 2, 3)
 	r.waitAtEachNode()
-	r.says(r.refused("already_imported", "account import STEWARD again.csv").Message, "--ref NAME")
+	r.says(r.refused("already_imported", "account import STEWARD again.csv --members 2 --total 18").Message, "--ref NAME")
 	r.old.refused("already_imported", "account import STEWARD again.csv --out elsewhere")
-	r.do("account import STEWARD again.csv --ref ferry")
+	r.do("account import STEWARD again.csv --members 2 --total 18 --ref ferry")
 	r.equal("accounts", r.old.do("overview STEWARD").Accounts, 2+members+2)
 	r.auditAll()
 }
