@@ -8,13 +8,32 @@ Under `account,amount,ref`, a row that ends in `380,40` is either 380.00 with th
 | Guess from the row which reading is likelier, by round digits, plurals and words for wages | Each change moved errors between wrong sums and refusals. It was deleted. |
 | Refuse every such row | It refuses every list with whole limits before members' numbers. |
 | Believe any heading that names numbers | It pays `410,50` as 410.00 before a column of long invoice numbers, or an empty one. |
-| Refuse, unless the file shows that the column holds such numbers | This was chosen. |
+| Refuse, unless the file shows that the column holds such numbers | Version 3 did this. It paid some wrong sums and refused some right files, and was deleted. |
+| Ask for a figure | This was chosen. |
+
+## Asking for a figure
+
+No reader can tell two files apart that are the same byte for byte. So the reader now takes each cell as it stands, and asks the author for what only the author knows, as banks' payment files do. A list of members needs their number. A file in which anything could be meant otherwise needs its total. A false alarm now costs one figure and no longer refuses a right file, so the alarms can be plain lists of words.
+
+| | 3.0.0 | Now |
+|---|---|---|
+| Lines in `internal/app/table`, less tests | 1,353 | 709 |
+| Lines that guess at totals among members | 249 | 0 |
+| 3,000 right files from `sheets_test.go` | 3 refused | none refused; 1,001 need their total |
+| Its 3,000 wrong ones: let through | 0 | 0 |
+| 172 ways of saving or spoiling three files: as expected | 119 | 121 |
+
+We did not delete the checks for a scale in a title, a rival column, or an account outside its column. Without them, files that version 3 refused would be paid with no figure at all. They now ask for the total. A stated total is believed: whoever copies it from a column in cents pays a hundred times too much, as at a bank.
+
+Two first tries were wrong. Asking for the total before any cell that begins with a digit made it depend on a member's random key, so columns of keys and accounts, which refuse the end of an amount, are exempt. And looking for line breaks in trimmed cells missed rows that two ditto marks had joined; the made-up wrong files showed that.
+
+## The rule of version 3
 
 A heading shows it if it is on a closed list, the number has the form that the list gives, and another row has one about as long. The numbers show it if they are all different and fill over half of their range, or if every row has one, most are unlike cents and round thousands, and the column is not for notes. A row shows it if it can be read in only one way, and has such a number there. Each further number that the comma would have moved must pass the same test.
 
 A row's own digits now count only against it, but for a small count of listed goods, such as `2 goats`. Whatever the column holds, the reader refuses `1,250`, `12,000`, a whole amount among others like `380.00`, thousands that leave under a hundredth of the median, `12,50` among round limits, and a round ending that interrupts a count.
 
-None of this is proof in the strict sense, since the wrong file is always a possible right one. What still passes is [2270](bugs/2270-a-cut-limit-in-a-short-row.md), and what is refused though right is [2543](bugs/2543-right-files-are-refused-as-doubtful.md).
+None of this is proof in the strict sense, since the wrong file is always a possible right one. What passed is [2270](bugs/2270-a-cut-limit-in-a-short-row.md), and what was refused though right is [2543](bugs/2543-right-files-are-refused-as-doubtful.md).
 
 ## Figures
 

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the model that fixed the reading of files.
 
@@ -14,6 +14,8 @@ Found by: the model that fixed the reading of files.
 
 One saved it from a spreadsheet, and Oak is member 50 with a limit of 250.00. The other typed the last row for a new member with no old number and a limit of 250.50. Whatever a reader does, one of them is refused or misread.
 
-**What was tried.** [2510](2510-a-cut-amount-with-words-after-it.md) refuses such a row if it is unlike the others, as `Oak,12,50` is among round limits. The reader also refuses a round ending that interrupts a count, as the 50 does in 1, 2, 50, 4, 5 (a count of three refused the right hours 38, 39, 20, 40), and one that is no month under the heading `month`. At the end of a count such an ending is read, since old books often give their own account a round number. Refusing all would refuse `Oak,500,17`, which is how spreadsheets save a right list. `TestALimitThatACommaCutIsSeenWhereItsRowIsUnlikeTheOthers` holds that this very file is read. [Reading tables](../reading-tables.md) has the rule.
+**What was tried.** [2510](2510-a-cut-amount-with-words-after-it.md) refuses such a row if it is unlike the others, as `Oak,12,50` is among round limits. The reader also refuses a round ending that interrupts a count, as the 50 does in 1, 2, 50, 4, 5 (a count of three refused the right hours 38, 39, 20, 40), and one that is no month under the heading `month`. At the end of a count such an ending is read, since old books often give their own account a round number. Refusing all would refuse `Oak,500,17`, which is how spreadsheets save a right list. [Reading tables](../reading-tables.md) has the rule.
 
-**Tests.** `TestALimitThatACommaCutInAShortRowIsNotMisread` in `internal/app/steward` is marked as expected to fail. `TestALimitThatACommaCutIsSeenWhereItBreaksTheCount`, in the same package, fails without the checks of counts and months.
+**Fix.** Such a file is read only with its total, and the guesses above are deleted.
+
+**Tests.** `TestALimitThatACommaCutInAShortRowIsNotMisread` in `internal/app/steward`, and `TestAFileIsReadOnlyIfItAgreesWithItsFigures` in `e2e`.

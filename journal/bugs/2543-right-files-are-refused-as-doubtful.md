@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: models that fixed and tested the reading of files.
 
@@ -20,4 +20,6 @@ Found by: models that fixed and tested the reading of files.
 
 So only the closed lists have grown. `10 loaves`, `Amount (two weeks)`, `(acorns)` and `(FMC)` are read. So is a count from 2 to 12 of goods that are sold by the piece, as in `2 goats` and `12 eggs`, unless it is 5 or 10, with which prices end, or other amounts are written like `380.00`. Whoever means 380.20 by `380,2 goats` has [2270](2270-a-cut-limit-in-a-short-row.md). [Reading tables](../reading-tables.md) has the figures.
 
-**Test.** `TestEveryFileThatVersionTwoReadRightlyIsRead`, in `cmd/tallyline`, has the five files above, and is expected to fail.
+**Fix.** With its total, or the number of its members, each of these files is read. The exception is `Amount (florets)`: an amount's heading is on a closed list by design, and the refusal says to call the column `amount`.
+
+**Test.** `TestARightFileIsReadWithItsTotal`, in `cmd/tallyline`.

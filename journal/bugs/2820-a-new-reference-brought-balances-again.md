@@ -18,6 +18,6 @@ One equal row is not enough, since two large cooperatives have such rows by chan
 
 **Cost.** Each of those steps reads the cooperative's whole statement and all accounts. A ledger's first books cost nothing more. Two sets of books that have nearly the same members cannot both come under those names.
 
-**What it cannot see.** A list in which most names and most balances have changed is another list, for all that its rows show. The ledger's own rule is still one list under each reference, so two copies under different references both pass if both are checked before either is in.
+**What it cannot see.** A list in which most names and most balances have changed is another list, for all that its rows show. Two copies that were both checked before either was in are [3002](3002-a-list-came-twice-while-one-copy-stalled.md).
 
 **Tests.** `TestANewReferenceDoesNotBringAnEditedListAgain` in `e2e`, and `TestFurtherBooksAreComparedWithEachEarlierList` in `internal/app/steward`. Both fail without the fix.

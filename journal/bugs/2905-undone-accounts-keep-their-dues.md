@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: a model that tested the operator's tools.
 
@@ -8,6 +8,8 @@ Found by: a model that tested the operator's tools.
 
 **Cause.** Dues are collected from every open account. The undoing closes each as a leaver's, so whatever it has paid stands.
 
-**Why it is open.** No fix was tried, for lack of time. The cooperative may have paid those dues out, so the undoing cannot always give them back. A fix would collect none until the move is all in, which changes the rules.
+**Fix.** From version 4, no dues are collected from an account until its opening balance is settled, and the undoing cancels what it owes. If the move is finished, a new round collects them. Giving dues back was no option, since the cooperative may have paid them out.
 
-**Test.** `TestUndoingAMoveLeavesNoDebtsOfDues`, in `internal/ledger`, is expected to fail.
+**What stays.** Dues that were collected under an earlier version stand. Of a move that began under version 2, the ledger knows only the accounts above zero until it is undone.
+
+**Tests.** `TestUndoingAMoveLeavesNoDebtsOfDues` and `TestTheDuesOfAMoveWaitUntilItIsSettled`, in `internal/ledger`.
