@@ -49,7 +49,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The bookkeeper](bookkeeper.md) | One more key reads an account, and is no device. A statement's dates are those of confirmation, and its cursor is a height and a count. |
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
 | [One history](one-history.md) | The command line and the wallet share the wallet's paged copy of the statement. |
-| [Reading tables](reading-tables.md) | A row with two readings is refused, unless its file shows which is meant. |
+| [Reading tables](reading-tables.md) | A list needs the number of its members, and a file with two readings needs its total. |
 | [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |
 | [Paying many at once](batches.md) | A batch is one record with its name, so there is no halfway to resume from. |
 | [Bills from afar](bills-from-afar.md) | A link holds the whole request, and a bill remembers its confirmed payments. |
