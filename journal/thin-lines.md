@@ -1,0 +1,48 @@
+# Thin lines: uploads and the transport
+
+The sync was built for good lines. At 00f66016 a log went in segments of 1,500 entries, about 54 KB with references. A line of 56 kbit/s that
+dropped every six seconds never carried one, so 500 payments got through and 1,500 never did. A large call that was merely slow was
+sent to f more nodes, which then shared the line. Every call ended after 16 s, and every command after 30, however well its bytes were moving.
+A wallet's routine sync took five round trips: TCP, TLS, an empty call, the sync and the read. [History](history-on-thin-lines.md) has its own page.
+
+## The rules
+
+1. **One estimate, the step** ([`line.go`](../client/line.go)). It is the bytes that the line carries in three handshakes, from 3 to 15 s. A handshake gives the first guess.
+   It at most doubles after a call that was answered, and halves when one is cut. A slow answer never shrinks it, since the node may be the cause.
+   A request that was planned for a better line comes back unsent, and is planned again. So a good line starts with full segments, and a device need remember nothing.
+2. **A transfer of over 4 KiB has the line to itself** ([`call.go`](../client/call.go)). When it is overdue, the client shakes hands with one more node.
+   If that handshake is slow too, the line is to blame, and the transfer gets more time. Otherwise that node gets a copy.
+   An answer earns its time as it comes, and is alone for 30 s at most, so a liar gains little by trickling.
+3. **Timeouts count silence.** That holds for a call, for a command's `--timeout`, and at the node, where each byte earns 2 ms. A staller now loses its connection after one minute, and not five.
+4. **The first request carries the question** ([`early.go`](../client/early.go)). The node streams the confirmation, and then the answer. The client plans its read as before, and
+   uses the early answer only if it is to that very query and recent enough. So the shortcut cannot change what a device believes, and the ledger needs no new rule.
+5. **A browser that knows its line sends no empty call,** unless it may be one of a crowd and its round trips are short.
+
+## Measurements
+
+MEASUREMENTS
+
+## What we did not choose
+
+None of these was built, so they have no numbers.
+
+| Option | Why not |
+|---|---|
+| The node reports how much of an upload it has | It is the only true sign that an upload is moving. But a browser reads no response until it has sent the request, proxies buffer requests, and older nodes say nothing. A second handshake works everywhere. |
+| Resume an upload at a byte | A node would keep parts of requests for strangers, and the device would be tied to that node. A shorter segment is kept by the ledger itself. |
+| Always send small segments | Each is a command for every node, so good lines and the burst would pay for bad ones. |
+| Put the sync among the query's hand-ins | The refill would wait for the read, and a wrong clock would refuse both. |
+
+## Wrong guesses
+
+- We let a client take its own first handshake for the line's usual one. In a crowd that handshake is the queue, and the client then stopped racing nodes. It now believes that only once the line has cut a call.
+- We gauged a pooled connection with a status, as if it were as long as a handshake. It has a quarter of the bytes, so a line that had slowed down was still sent a copy.
+- Calling f more nodes at once was meant to save round trips. On 2G their handshakes only queue behind one another, so nodes are tried one at a time there.
+
+## What stays
+
+- On 2G a device that first meets a lying node cannot be informed in 15 s, since one try takes over 7.
+- Nothing shows how far an upload has got. If the gauge is wrong, a second copy shares the line, and the first goes on.
+- One hand-in cannot be cut. It has up to 501 entries, and needs a spell that is long enough for them.
+- The ledger's [budget for very long logs](../docs/protocol.md#budgets) takes only full segments. A device that has used up its own 2 MiB therefore sends full ones, whatever its line.
+- A line with round trips of over 100 ms looks like a thin one at first, so a long log takes one or two more commands than it did, however fast the line is.
