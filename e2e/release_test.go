@@ -11,7 +11,7 @@ import (
 )
 
 // These are the commits of releases 1.0.0 and 2.0.0.
-const firstRelease, secondRelease = "ded9d1a5", "d2daf9ed"
+const firstRelease, secondRelease, thirdRelease = "ded9d1a5", "d2daf9ed", "00f66016"
 
 // withRelease returns the same world with the tallyline of a release, built from the repository's history.
 func (w *world) withRelease(commit string) *world {

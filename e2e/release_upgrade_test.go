@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -54,16 +55,25 @@ func (r *released) sell() {
 
 // finish upgrades the other nodes and the rules, and audits every archive.
 func (r *released) finish(nodes ...int) {
-	r.refused("node_not_ready", "rules change STEWARD --to 3")
+	change := fmt.Sprint("rules change STEWARD --to ", protocol.NewestRules)
+	r.refused("node_not_ready", "%s", change)
 	for _, i := range nodes {
 		r.move(i, r.newNode)
 		r.sell()
 	}
-	const reminder = "rules change --to 3"
+	reminder := fmt.Sprint("rules change --to ", protocol.NewestRules)
 	r.says(r.text("overview STEWARD"), reminder)
-	r.equal("whether the stewards are still reminded", strings.Contains(r.text("rules change STEWARD --to 3")+r.text("overview STEWARD"), reminder), false)
+	r.equal("whether the stewards are still reminded", strings.Contains(r.text("%s", change)+r.text("overview STEWARD"), reminder), false)
 	r.sell()
 	r.sell() // with a grant of the new rules
+}
+
+// goBack checks that the release can still run on what this build has written under the old rules.
+func (r *released) goBack(node int) {
+	r.Nodes[node].Stop()
+	r.equal("the release's audit of what this build wrote", r.audit(r.oldNode, r.Nodes[node].Dir), r.audit(r.newNode, r.Nodes[node].Dir))
+	r.move(node, r.oldNode)
+	r.sell()
 }
 
 func (r *released) auditAll() {
@@ -112,17 +122,46 @@ func TestLong_ACommitteeOfTheSecondReleaseIsUpgradedInTheMiddleOfAMove(t *testin
 	r.says(r.refused("newer_version", "account import STEWARD again.csv --ref ferry").Message, "rules change --to 3")
 	r.refused("newer_version", "account undo-import STEWARD")
 
-	r.Nodes[0].Stop()
-	r.equal("the release's audit of what this build wrote", r.audit(r.oldNode, r.Nodes[0].Dir), r.audit(r.newNode, r.Nodes[0].Dir))
-	r.move(0, r.oldNode)
-	r.sell()
-
+	r.goBack(0)
 	r.finish(0, 2, 3)
 	r.waitAtEachNode()
 	r.says(r.refused("already_imported", "account import STEWARD again.csv").Message, "--ref NAME")
 	r.old.refused("already_imported", "account import STEWARD again.csv --out elsewhere")
 	r.do("account import STEWARD again.csv --ref ferry")
 	r.equal("accounts", r.old.do("overview STEWARD").Accounts, 2+members+2)
+	r.auditAll()
+}
+
+func TestLong_ACommitteeOfTheThirdReleaseIsUpgradedWithANodeThatItLeftStuck(t *testing.T) {
+	r := startRelease(t, thirdRelease, 3)
+	r.old.do("device add CHARTER --recovery farm.key --device tablet")
+	r.old.do("standing add --device tablet --id rent --every month --first 2099-01-01 %s 5", r.shop)
+	r.sell()
+
+	// In the first epoch, that release never lets a restored node vote, and hurries the committee meanwhile (bug 3001).
+	r.Nodes[0].Kill()
+	r.check(exec.Command(r.oldNode, "restored", "--dir", r.Nodes[0].Dir).Run())
+	r.launch()
+	from := r.awaitSurvey("the others to vote", func(s survey) bool { return s.Voting == 3 }).Nodes[1].Applied
+	r.awaitSurvey("thirty blocks without its vote", func(s survey) bool { return s.Nodes[0].Applied > from+30 && !s.Nodes[0].Voting })
+	r.move(0, r.newNode)
+	r.awaitRest()
+
+	r.move(1, r.newNode) // From here on, no block is certified unless both builds agree on it.
+	r.sell()
+	r.goBack(0)
+	r.finish(0, 2, 3)
+
+	// One account now has a device of each build, and each pays a bill and has a standing order.
+	r.do("standing add --device phone --id hay --every month --first 2099-01-01 %s 7", r.shop)
+	for name, build := range map[string]*world{"phone": r.world, "tablet": r.old} {
+		build.do("sync --device %s --want 10", name)
+		r.old.do("receive --device till %s", build.do("pay --device %s %s", name, r.old.do("request --device till 2").Request).Receipt)
+		build.do("sync --device %s", name)
+	}
+	r.old.do("sync --device tablet")
+	r.says(r.text("standing list --device tablet"), "rent")
+	r.equal("the shop's balance", r.old.do("balance --device till").Balance, r.sales*1_00+2*2_00)
 	r.auditAll()
 }
 

@@ -21,6 +21,7 @@ from run import CHARTER, NODES, PATIENCE, Stuck, World, keys, meanwhile, money
 from tills import good
 
 LONG_NOTE, LONG_NAME = "одиннадцать банок мёда и дюжина яиц", "Ферма " + "Длинноимённая" * 4
+RULES = 4  # the newest version that this build supports
 UPDATE = "newer_version", "unknown_committee"  # the doubts that an old till may have of a new receipt
 
 
@@ -126,10 +127,17 @@ class Story(business.Story):
             self.await_trade()
             self.old_lines = {x.account: self.lines(x.account) for x in self.wallets}
             w.must(["backup", "--dir", "node0", "--to", "backup"], program="tallyline-node")
+            order, stuck = self.dice.sample(range(NODES), NODES), self.release == "3.0.0"
+            if stuck:  # That release never lets a restored node vote in the first epoch, so this one is upgraded first.
+                w.stop(order[0])
+                w.must(["restored", "--dir", f"node{order[0]}"], program="tallyline-node")
+                w.start(order[0])
+                self.await_trade()
             w.bin = self.new
-            for turn, node in enumerate(self.dice.sample(range(NODES), NODES)):
-                self.await_spare()
-                if turn == NODES - 1 and (said := w.run(["rules", "change", "--to", "3", *STEWARDS])).get("error") != "node_not_ready":
+            for turn, node in enumerate(order):
+                if turn > 0 or not stuck:
+                    self.await_spare()
+                if turn == NODES - 1 and (said := w.run(["rules", "change", "--to", str(RULES), *STEWARDS])).get("error") != "node_not_ready":
                     yield f"with one node of {self.release} left, a change of the rules gets {said}"
                 w.stop(node, signal.SIGTERM)
                 self.await_trade()
@@ -141,13 +149,13 @@ class Story(business.Story):
                 if turn in (1, 4):
                     self.traders[turn].update()
             self.await_spare()
-            proposal = w.must(["rules", "change", "--to", "3", "--propose", *keys("ada")])["proposal"]
+            proposal = w.must(["rules", "change", "--to", str(RULES), "--propose", *keys("ada")])["proposal"]
             w.must(["order", "approve", proposal, *keys("ben")])
             self.await_trade()
             for trader in self.traders[2:4]:
                 trader.update()
             self.await_spare()
-            if (status := self.status())["rules"] != 3 or status["whole_archives"] != NODES:
+            if (status := self.status())["rules"] != RULES or status["whole_archives"] != NODES:
                 yield f"after the upgrade, the status is {status}"
             for node in 0, 1:  # One comes back from the old release's backup, and one from nothing.
                 w.stop(node)
