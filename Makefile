@@ -87,7 +87,7 @@ fuzz:
 # Debian's python3-cryptography is for its own Python, which may not be the first on the path.
 PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
 SEED   := $(or $(SEED),$(shell date +%s))
-OUTSIDE = $(addprefix outside-,faults snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 business orders losses tills mirror)
+OUTSIDE = $(addprefix outside-,faults snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 upgrade-3.0.0 business orders losses tills mirror)
 .PHONY: outside-builds $(OUTSIDE)
 check-outside: $(OUTSIDE)
 outside-builds: build
@@ -101,7 +101,7 @@ outside-mirror:
 	$(PYTHON) checks/protocol/run.py bin $(SEED) 12 --disaster mirror_7
 outside-orders:
 	$(PYTHON) checks/commands/run.py bin $(SEED) 150
-outside-upgrade-1.0.0 outside-upgrade-2.0.0:
+outside-upgrade-1.0.0 outside-upgrade-2.0.0 outside-upgrade-3.0.0:
 	$(PYTHON) checks/commands/upgrade.py bin $(SEED) $(@:outside-upgrade-%=%)
 outside-business outside-rebuilt outside-losses outside-tills:
 	$(PYTHON) checks/commands/$(@:outside-%=%).py bin $(SEED)
