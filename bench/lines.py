@@ -2,7 +2,7 @@
 """lines.py BIN PORT [CASE...]: holds the sync to its targets on thin lines, and exits 1 if one is missed.
 
 The lab plays crowds of wallets. Their signal lasts, so no slow sync is left out, and one that is cut off or unfinished is a miss.
-The command line then works off backlogs through a relay. It uses up to 30 ports from PORT."""
+The command line then works off backlogs through a relay. It uses up to 100 ports from PORT."""
 import asyncio
 import contextlib
 import json
@@ -17,6 +17,7 @@ from typing import Any, Callable, Iterator
 programs, port, wanted = pathlib.Path(sys.argv[1]).resolve(), int(sys.argv[2]), sys.argv[3:]
 workloads = pathlib.Path(__file__).resolve().parent.parent / "workloads"
 NODES, PACKET = 4, 1400
+PAYMENT_BYTES = 28  # what each of the payments below takes in a full segment
 Packets = asyncio.Queue[tuple[float, bytes]]
 
 
@@ -147,8 +148,9 @@ def backlog(payments: int, kbit: int, rtt: float, spell: int, history: bool = Fa
             tallyline(work, "surrender --device payer")  # a sync would go on to fetch the history
             done = tallyline(work, "status --device payer")["confirmed"]
         took, moved = time.time() - began, line.moved[history]
-    ratio = took / (moved * 8 / 1000 / kbit)
-    return done >= payments and (spell > 0 or ratio <= 1.5), f"{done} of {payments} in {took:.0f} s, with {moved // 1000} kB, which is {ratio:.2f} times what those bytes need"
+    ratio = took / (payments * PAYMENT_BYTES * 8 / 1000 / kbit)
+    pace = "" if spell else f", which is {ratio:.2f} times what its bytes need (target 1.5)"
+    return done >= payments and (spell > 0 or ratio <= 1.5), f"{done} of {payments}, with {moved // 1000} kB, in {took:.0f} s{pace}"
 
 
 CASES: dict[str, Callable[[], tuple[bool, str]]] = {

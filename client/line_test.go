@@ -209,7 +209,7 @@ func TestABacklogTakesLittleLongerThanItsBytes(t *testing.T) {
 		kbits    int64
 		rtt      time.Duration
 		commands int
-	}{{20_000, 40 * ms, 3}, {20, 1400 * ms, 8}} {
+	}{{20_000, 40 * ms, 3}, {200, 0, 3}, {20, 1400 * ms, 8}} {
 		simulate(t, func(t *testing.T, n *network) {
 			payer, r, began := n.withBacklog(4000), n.radio(c.kbits, c.rtt, 0), time.Now()
 			fixture.Must(r.client().Sync(patiently(t), payer.Device, 0))
