@@ -98,6 +98,26 @@ func TestARightFileIsReadWithItsTotal(t *testing.T) {
 	}
 }
 
+func TestNoRowIsLeftOutForHowItsAccountIsWritten(t *testing.T) {
+	for _, account := range []string{"10000313", "1000 0313", "1000-0313", "10.000.313", "10 000 313", "10000314"} {
+		for _, file := range []string{"%s;400\naccount;amount\n@A;200", "account;amount;note\n@A;200;\"\n%s;400;\"", "account;note;amount\n@A;\"big;200\n%s;12\";400", "account;amount;;\n@A;200;%s;400"} {
+			text := fmt.Sprintf(file, account)
+			assert.EqualValues(t, "total_needed", protocol.CodeOf(readTyped("batch", text, steward.Figures{})), text)
+			assert.EqualValues(t, "bad_csv", protocol.CodeOf(readTyped("batch", text, steward.Figures{Total: "600"})), text)
+		}
+	}
+	for _, text := range []string{"name,account,amount\nAl,@A,400\nTotal,10000314,400", "account,amount,ref\n@A,400,wages\n,400,total pay"} {
+		assert.ErrorContains(t, readTyped("batch", text, steward.Figures{}), "line 3: it is marked as a total, but", text)
+	}
+	assert.NoError(t, readTyped("batch", "Wages, 2027-01-01 to 2027-01-08\naccount,amount\n@A,400", steward.Figures{}))
+}
+
+func TestNoKindOfSpaceHidesACommaInAnAmount(t *testing.T) {
+	for _, text := range filled("account,amount,ref\n@A,%s", "1,\u00a0250|400,\t50|400\t,50|400, 50") {
+		assert.ErrorContains(t, readTyped("batch", text, steward.Figures{}), "could be one amount", text)
+	}
+}
+
 func TestATerminalAsksForEachFigureThatIsMissing(t *testing.T) {
 	for answers, want := range map[string]protocol.Code{"350\n2\n": protocol.OK, "350\n3\n": "bad_csv", "350.50\n": "bad_csv", "350\n": "usage", "": "bad_csv"} {
 		var asked strings.Builder

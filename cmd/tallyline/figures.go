@@ -34,6 +34,8 @@ func askForFigures[T any](in io.Reader, out io.Writer, stated steward.Figures, r
 		figure, question, refusal := &stated.Total, "What should they add up to?", cli.Errorf(sheet.BadCSV, "%v; give that with --total AMOUNT", err)
 		if protocol.CodeOf(err) == steward.MembersNeeded {
 			figure, question, refusal = &stated.Members, "How many members are there?", cli.Usagef("%v; give that with --members N", err)
+		} else if protocol.CodeOf(err) == steward.CreditNeeded {
+			figure, refusal = &stated.Credit, cli.Errorf(sheet.BadCSV, "%v; give that with --credit AMOUNT", err)
 		} else if protocol.CodeOf(err) != sheet.TotalNeeded {
 			return result, err
 		}

@@ -238,6 +238,6 @@ func TestAFileWithOneMistakeIsRefused(t *testing.T) {
 			s.stated.Members = fmt.Sprint(len(s.meant) + 1)
 		}
 		_, err := s.read(text)
-		assert.Error(t, err, "seed %d, %s:\n%s", seed, fault, text)
+		assert.Regexp(t, "line |the number of its rows", err, "seed %d, %s:\n%s", seed, fault, text)
 	}
 }

@@ -31,14 +31,18 @@ type MemberList struct {
 	numbers string   // the heading of the old numbers, if there is one
 }
 
-// Figures are what a file's author knows without it, as they were typed. Either may be empty.
+// Figures are what a file's author knows without it, as they were typed. Any may be empty.
 type Figures struct {
 	Members string `json:"members"` // how many there are
 	Total   string `json:"total"`   // of the limits
+	Credit  string `json:"credit"`  // the sum of the balances above zero
 }
 
-// MembersNeeded is the refusal of a list that comes without the number of its members.
-const MembersNeeded protocol.Code = "members_needed"
+// These are the refusals of a list that comes without a figure which it needs.
+const (
+	MembersNeeded protocol.Code = "members_needed"
+	CreditNeeded  protocol.Code = "credit_needed"
+)
 
 // ParseMembers reads a table of members, if it agrees with the figures. Nothing in a file tells a subtotal from a member.
 func ParseMembers(file []byte, stated Figures) (list MemberList, err error) {
@@ -65,7 +69,7 @@ func ParseMembers(file []byte, stated Figures) (list MemberList, err error) {
 		err = refuseLeftOutBalances(rows, given)
 	}
 	if err == nil {
-		list.Unused, list.numbers, err = rows.Unused(), rows.Heading(numberColumn.Name), cmp.Or(stated.checkMembers(len(given)), list.checkBalances())
+		list.Unused, list.numbers, err = rows.Unused(), rows.Heading(numberColumn.Name), cmp.Or(stated.checkMembers(len(given)), stated.checkCredit(list, rows.OtherDoubt()), list.checkBalances())
 	}
 	return list, err
 }
@@ -80,6 +84,23 @@ func (f Figures) checkMembers(rows int) error {
 		return protocol.Errorf(table.BadCSV, "the number of its rows is %d, and you stated %d members; remove any subtotal, or call its row just \"Subtotal\"", rows, members)
 	case rows < members:
 		return protocol.Errorf(table.BadCSV, "the number of its rows is %d, and you stated %d members; give each a row of its own below the headings, with no ditto marks, and call none just \"Total\"", rows, members)
+	}
+	return nil
+}
+
+// checkCredit settles a doubt about the balances, which can add up to zero however they are cut. With a doubt, no refusal gives the sum away.
+func (f Figures) checkCredit(list MemberList, doubt error) error {
+	_, credit := protocol.SumBalances(list.Members)
+	stated, err := protocol.ParseAmount(f.Credit)
+	switch given := strings.TrimSpace(f.Credit) != ""; {
+	case !given && doubt != nil:
+		return protocol.Errorf(CreditNeeded, "%v, so the file is read only with the total of its balances above zero", doubt)
+	case given && err != nil:
+		return protocol.Errorf(table.BadCSV, "the total of the balances above zero %v", err)
+	case given && stated != credit && doubt != nil:
+		return protocol.Errorf(table.BadCSV, "%v, and the balances above zero do not add up to the %s that you stated; write each like 12.50", doubt, stated)
+	case given && stated != credit:
+		return protocol.Errorf(table.BadCSV, "its balances above zero add up to %s, and not to the %s that you stated", credit, stated)
 	}
 	return nil
 }

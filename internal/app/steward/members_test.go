@@ -191,3 +191,22 @@ func TestAWholeAmountBeforeADigitNeedsTheTotalOfTheLimits(t *testing.T) {
 		assert.NoError(t, read(total), file)
 	}
 }
+
+func TestABalanceThatACommaMayHaveCutNeedsTheTotalOfTheBalancesAboveZero(t *testing.T) {
+	for _, c := range []struct{ file, meant, asItStands string }{
+		{"name,limit,balance,note\nAda,2000.00,1,250.00\nBen,2000.00,-1,250.00", "1250", "1"},
+		{"name,limit,balance,note\nAda,2000,120,50,\nBen,2000,-120,50,", "120.50", "120"},
+		{"name,limit,shares,balance,note\nAda,2000.00,1,000,0.00\nBen,2000.00,1,000,0.00", "5", "0"},
+		{"name,limit,balance,member_no\nAda,2000,120,17\nBen,2000,-120,18", "120.17", "120"},
+	} {
+		read := func(credit string) error {
+			_, err := steward.ParseMembers([]byte(c.file), steward.Figures{Members: "2", Total: "4000", Credit: credit})
+			return err
+		}
+		assert.Equal(t, steward.CreditNeeded, protocol.CodeOf(read("")), c.file)
+		assert.ErrorContains(t, read(c.meant), "the balances above zero do not add up", c.file)
+		assert.NoError(t, read(c.asItStands), c.file)
+	}
+	_, err := steward.ParseMembers([]byte("name;limit;balance\nAda;9;5\nBen;9;-5"), steward.Figures{Members: "2", Credit: "6"})
+	require.ErrorContains(t, err, "add up to 5.00, and not to the 6.00")
+}

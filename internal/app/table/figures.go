@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -24,21 +25,36 @@ func (t *Table) doubtf(line int, format string, args ...any) {
 // doubtCommas notes a whole amount before a cell that begins with a digit. A comma that is typed inside a number cuts it in two,
 // and if the row's last cell is left out too, it has the right width. A cut in an earlier column moves the amount one place on.
 func (t *Table) doubtCommas(row Row, typed string) {
-	if t.separator != ',' || t.doubt != nil {
+	if t.separator != ',' {
 		return
 	}
-	for at, cell := range row.Cells[:len(row.Cells)-1] {
-		own, next := t.columnAt(at), row.Cells[at+1]
-		if c := t.columnAt(at + 1); c.Account || c.Keys { // The end of an amount is neither, and is refused there.
-			continue
-		} else if !startsWithDigit(next) || !wholeNumber.MatchString(cell) || !strings.Contains(strings.ReplaceAll(typed, " ", ""), strings.ReplaceAll(cell+","+next[:1], " ", "")) {
-			continue // The last means that a quotation mark stands between them.
+	bare := sync.OnceValue(func() string { return withoutSpaces(typed) })
+	for _, c := range t.columns {
+		place, found := t.places[c.Name]
+		first, doubt := 0, &t.doubt
+		if !c.Needed { // The total shows a cut as far as its own column, and no further.
+			first, doubt = t.places[t.columns[1].Name]+1, &t.otherDoubt
 		}
-		if place := t.places[t.columns[1].Name]; own.Amount || own.Name == "" && at < place && place+1 < len(row.Cells) && isAmount(row.Cells[place+1]) {
-			t.doubtf(row.Line, "%s,%.40s could be one amount or two cells", cell, next)
+		if !found || !c.Amount {
+			continue
+		}
+		moves := place+1 < len(row.Cells) && isAmount(row.Cells[place+1])
+		for at := first; at <= place && at+1 < len(row.Cells) && *doubt == nil; at++ {
+			own, cell, next := t.columnAt(at), row.Cells[at], row.Cells[at+1]
+			if c := t.columnAt(at + 1); c.Account || c.Keys { // The end of an amount is neither, and is refused there.
+				continue
+			} else if (own.Amount || own.Name == "" && moves) && startsWithDigit(next) && wholeNumber.MatchString(cell) &&
+				strings.Contains(bare(), withoutSpaces(cell)+","+next[:1]) { // or else a quotation mark stands between them
+				*doubt = Refuse(row.Line, "%s,%.40s could be one amount or two cells", cell, next)
+			}
 		}
 	}
 }
+
+// OtherDoubt is for after Each. It says what could be read in two ways among the amounts that the total does not add up, or is nil.
+func (t *Table) OtherDoubt() error { return t.otherDoubt }
+
+func withoutSpaces(text string) string { return strings.Join(strings.Fields(text), "") }
 
 var wholeNumber = regexp.MustCompile(`^[^\d.,]*\d(\d|[\pZ'’.]\d{3}|[\pZ'’]\d\d)*$`)
 
@@ -85,12 +101,27 @@ func (t *Table) doubtAccounts(row Row, typed string) {
 	}
 }
 
-// hasAccount is false in a list of members, whose number shows any row that is left out.
+// hasAccount reports whether a text has an account number, even one that is mistyped or written in groups.
+// It is false in a list of members, whose number shows any row that is left out.
 func (t *Table) hasAccount(text string) bool {
-	return t.columns[0].Account && slices.ContainsFunc(append(number.FindAllString(text, -1), text), func(digits string) bool {
-		_, err := protocol.ParseAccount(digits)
-		return err == nil
-	})
+	if !t.columns[0].Account {
+		return false
+	}
+	const leastDigits, mostGroups = 8, 4
+	groups := number.FindAllStringIndex(text, -1)
+	for i, first := range groups {
+		for _, last := range groups[i:min(i+mostGroups, len(groups))] {
+			if first[1]-first[0] >= leastDigits || last[1]-first[0] < 2*leastDigits+mostGroups && isAccount(text[first[0]:last[1]]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func isAccount(cell string) bool {
+	_, err := protocol.ParseAccount(cell)
+	return err == nil
 }
 
 // isTotal reports whether a row is marked as a total, in place of a name or an account.
@@ -100,7 +131,7 @@ func (r Row) isTotal() bool {
 	if who == "" {
 		return slices.ContainsFunc(r.Cells, marksTotal)
 	}
-	return marksTotal(who) || key.Account && marksTotal(r.Cells[0]) && !r.table.hasAccount(who) // A spreadsheet may add up the accounts too.
+	return marksTotal(who) || key.Account && marksTotal(r.Cells[0]) && !isAccount(who) // A spreadsheet may add up the accounts too.
 }
 
 func marksTotal(cell string) bool {
@@ -129,6 +160,10 @@ func (s *sums) add(row Row) {
 func (s *sums) mark(row Row) error {
 	if row.Cell(row.table.columns[1].Name) == "" {
 		return nil
+	}
+	t, isMarked := row.table, func(c Column) bool { return marksTotal(row.Cell(c.Name)) }
+	if key := t.columns[0]; key.Account && (t.hasAccount(row.Cell(key.Name)) || slices.ContainsFunc(t.columns[1:], isMarked)) {
+		t.doubtf(row.Line, "it is marked as a total, but may be a row whose account is missing or mistyped")
 	}
 	amount, err := row.amount()
 	if amount != s.all && amount != s.group {

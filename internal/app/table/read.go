@@ -40,6 +40,8 @@ type Table struct {
 	beside  []bool // and whether it may begin a second list
 	unit    string // the first currency that the headings, or the rows, name
 	doubt   error  // the first thing that could be read in two ways
+
+	otherDoubt error // the same, where the total would not show which
 }
 
 // A Row is one line of a table.

@@ -107,6 +107,8 @@ const words = {
     total: "Total of the limits",
     /** @param {boolean} needed */
     totalHint: (needed) => `${needed ? "" : "This is optional. "}The file is refused unless its limits add up to this.`,
+    credit: "Total of the balances above zero",
+    creditHint: "Take this from your old books. It is needed only if a balance could be read in two ways.",
     check: "Check the file",
     ref: "Reference, for further books",
     refHint: "Leave this empty, unless an import was undone, or other members have brought their balances before these.",
@@ -400,6 +402,7 @@ const words = {
     duplicates: (why) => `This was not sent: ${why}, and this page did not warn of that. Open the order again from Orders, and check the names that it lists.`,
     bad_csv: (why) => `The file cannot be used: ${why}.`,
     total_needed: (why) => `A figure is needed: ${why}.`,
+    credit_needed: (why) => `A figure is needed: ${why}.`,
     members_needed: (why) => `A figure is needed: ${why}.`,
     already_imported: (why) => `The file cannot be used: ${why}.`,
     unbalanced: (why) => `That cannot be ordered: ${why}.`,

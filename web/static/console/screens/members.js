@@ -91,6 +91,7 @@ async function withFigures(place, hasMembers, read) {
         fields: [
           hasMembers && field("members", t.import.members, { required: true, inputmode: "numeric", hint: t.import.membersHint }),
           field("total", t.import.total, { required: needsTotal, inputmode: "decimal", hint: t.import.totalHint(needsTotal) }),
+          hasMembers && field("credit", t.import.credit, { inputmode: "decimal", hint: t.import.creditHint }),
         ],
         label: t.import.check, submit: read, explain,
       }),
