@@ -39,6 +39,11 @@ func TestAFileIsReadOnlyIfItAgreesWithItsFigures(t *testing.T) {
 	w.refused("bad_csv", run+" --members 4 --total 1400")
 	w.equal("imported", w.do(run+" --members 4 --total 1500").Accounts, 4)
 
+	w.write("books.csv", "name,limit,balance,note\nFir,2000.00,1,250.00\nBox,2000.00,-1,250.00\n")
+	w.says(w.refused("bad_csv", "account import STEWARD books.csv --members 2 --total 4000").Message, "line 2", "--credit AMOUNT")
+	w.refused("bad_csv", "account import STEWARD books.csv --members 2 --credit 1250")
+	w.says(w.text("account import STEWARD books.csv --members 2 --credit 1"), "1.00 above zero")
+
 	ada := w.member("ada", "0")
 	w.member("office", "5000", "office")
 	const pay = "pay --device office --batch wages.csv --id w03 --fetch"
@@ -67,4 +72,17 @@ func TestOfTwoListsThatWereCheckedAtOnceOnlyOtherBooksComeToo(t *testing.T) {
 	w.says(w.refused("already_imported", "account import %s sorted.csv --members 2 --namesakes", asAda).Message, "have moved in before")
 	w.says(w.text("account import %s --key ben.key ferry.csv --members 2", asAda), "signed again", "Imported 2 accounts")
 	w.equal("accounts", w.do("overview STEWARD").Accounts, 4)
+}
+
+func TestUnderVersion3FurtherBooksAreNotSubmittedUncompared(t *testing.T) {
+	w := twoOfThree(t, func(c *protocol.Charter) { c.Rules = 3 })
+	for name, rows := range map[string]string{"valley": "Ada;5;9\nBen;-5;9", "sorted": "Ben;-5;9\nAda;5;9"} {
+		w.write(name+".csv", "name;balance;limit\n"+rows)
+		w.refused("not_allowed", "account import %s %s.csv --members 2 --ref %[2]s --namesakes", asAda, name)
+		w.do("order sign %s %s.import/orders.json", asBen, name)
+	}
+	w.do("account import %s valley.csv --members 2", asAda)
+	w.says(w.refused("usage", "order submit CHARTER sorted.import/orders.json --namesakes").Message, "--key")
+	w.refused("already_imported", "order submit %s sorted.import/orders.json --namesakes", asAda)
+	w.equal("accounts", w.do("overview STEWARD").Accounts, 2)
 }

@@ -19,7 +19,7 @@ import (
 
 // twoOfThree has two more stewards beside the founder, whose keys are ada.key
 // and ben.key. Any two must sign.
-func twoOfThree(t *testing.T) *world {
+func twoOfThree(t *testing.T, amendments ...func(*protocol.Charter)) *world {
 	keys := map[string]ed25519.PrivateKey{}
 	w := ownWorld(t, local.Spec{Nodes: 4, Amend: func(charter *protocol.Charter) {
 		for _, name := range []string{"ada", "ben"} {
@@ -27,6 +27,9 @@ func twoOfThree(t *testing.T) *world {
 			charter.Stewards = append(charter.Stewards, protocol.Steward{Name: name, Key: protocol.PublicKeyOf(keys[name])})
 		}
 		charter.Threshold = 2
+		for _, amend := range amendments {
+			amend(charter)
+		}
 		charter.Sign(keys["ada"])
 	}})
 	for name, key := range keys {
