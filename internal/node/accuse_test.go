@@ -73,3 +73,24 @@ func TestManyForksAtOnceMakeOneAccusation(t *testing.T) {
 	group.Wait()
 	require.Equal(t, 1, strings.Count(c.log(0), "accusing a device"))
 }
+
+func TestAMemoInTheBlockThatBarsItsDeviceDoesNotSpoilTheProof(t *testing.T) {
+	c := startCommittee(t, 1, nil)
+	var cheat *member
+	c.await("a memo and an offence in one block", func() bool {
+		cheat = c.enrol()
+		memo := protocol.Memo{Device: cheat.Device, Of: cheat.Device, Number: 1, Body: []byte("rent")}.Sign(c.Roster.Ledger, cheat.Key)
+		var answers [2]*protocol.Confirmation
+		var both sync.WaitGroup
+		for i, raw := range [][]byte{memo, c.signSync(cheat.Key, cheat.Device, 1, fixture.Spend(protocol.Reserve, protocol.MaxAmount))} {
+			both.Go(func() { answers[i], _ = c.submit(0, raw) })
+		}
+		both.Wait()
+		kept, barred := answers[0], answers[1]
+		return kept != nil && barred != nil && kept.Result.Code == protocol.OK && kept.Certificate.Outcome.Height == barred.Certificate.Outcome.Height
+	})
+	reader := c.client.Reader(c.Steward)
+	exhibits, err := fixture.Must(reader.Proof(c.ctx, cheat.Device)).Exhibits(c.Roster.Ledger, fixture.Must(reader.Account(c.ctx, cheat.Account)))
+	require.NoError(t, err)
+	require.Len(t, exhibits, 1)
+}

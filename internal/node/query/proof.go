@@ -42,7 +42,7 @@ func (s *Service) proofCommands(ctx context.Context, proof *protocol.Proof) (com
 	return commands, nil
 }
 
-// commandsBy returns a device's commands in an archived block.
+// commandsBy returns a device's commands in an archived block, but for those that can prove nothing.
 func (s *Service) commandsBy(verifier protocol.Verifier, device protocol.DeviceID, height uint64) (commands []*protocol.Verified, err error) {
 	raw, err := s.Replica.Store.Block(height)
 	if err != nil {
@@ -53,7 +53,7 @@ func (s *Service) commandsBy(verifier protocol.Verifier, device protocol.DeviceI
 		return nil, err
 	}
 	for _, raw := range block.Commands {
-		if command, err := verifier.Verify(raw); err == nil && command.Device == device {
+		if command, err := verifier.Verify(raw); err == nil && command.Device == device && command.Pledge == nil && command.Memo == nil {
 			commands = append(commands, command)
 		}
 	}
