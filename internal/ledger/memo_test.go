@@ -108,3 +108,16 @@ func TestAnUpdateListsTheAccountsThatWereRenamed(t *testing.T) {
 	}
 	equal(t, corrected(start, last), fmt.Sprint(p.Corrected{All: true}))
 }
+
+func TestASuspendedAccountsMemosAndPledgesAreFutile(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(100_00, 1)
+	d := ada.phones[0]
+	commands := verify(t, [][]byte{p.Memo{Device: d.Device, Of: d.Device, Number: 1}.Sign(coop.Ledger, d.Key), d.pledge(ada, aRequest).Sign(coop.Ledger, d.Key)})
+	for _, isSuspended := range []bool{false, true} {
+		for _, v := range commands {
+			equal(t, w.Futile(v), isSuspended)
+		}
+		w.order(p.Action{Kind: p.Suspend, Account: ada.id})
+	}
+}
