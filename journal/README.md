@@ -45,6 +45,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Scans that finish](scanning.md) | A long receipt is shown as changing QR codes, and any few of them are enough. Our own code finds them in the picture, since the Go library stalled one sale in sixteen. |
 | [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |
 | [The wallet's download](the-wallets-download.md) | Fetch the whole program, and go on in pieces after a break. The service worker runs it when signal returns. |
+| [A review of version 4](review-of-version-4.md) | Each doubt in a table needs a figure that covers it. |
 | [Keys](keys.md) | Encrypt the records from the first, and seal their key to the lock and to the recovery sheet. An invitation can give one order. |
 | [The bookkeeper](bookkeeper.md) | One more key reads an account, and is no device. A statement's dates are those of confirmation, and its cursor is a height and a count. |
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
