@@ -40,6 +40,9 @@ func AskedBy(ref string) DeviceID {
 	return cmp.Or(TillOf(ref), printer)
 }
 
-// OfASale is the reference of a refund whose payment answered a request, and may not be confirmed yet.
-// Until it is, the nodes have no other way to tell that a till for staff may read the refund.
-const OfASale = "of a sale"
+// The refund of a payment that answered a request has one of these references. Until that payment
+// is confirmed, the nodes have no other way to tell that a till for staff may read the refund.
+const (
+	OfASale     = "of a sale"
+	OfAPaidBill = "of a paid bill" // a discount, which need not be paid again
+)

@@ -18,6 +18,7 @@ type Screen struct {
 	staff     bool
 	lateTill  bool                // see isLateTill
 	askedOnly bool                // a payment is a sale only if it answers a request
+	discounts bool                // protocol.OfAPaidBill marks the refund of a sale too
 	siblings  []protocol.DeviceID // the account's other devices, if a till for staff asks
 }
 
@@ -25,7 +26,7 @@ type Screen struct {
 func (l *Ledger) ScreenFor(q *protocol.Query) Screen {
 	s := Screen{ledger: l.id, steward: l.present().IsSteward(q.Key)}
 	s.staff, s.askedOnly = !s.steward && l.isStaffTill(q.Account, q.Key), l.Rules() >= 3
-	s.lateTill = s.staff && l.isLateTill(q.Account, q.Key)
+	s.lateTill, s.discounts = s.staff && l.isLateTill(q.Account, q.Key), l.Rules() >= 4
 	if len(q.Spends) == 0 || q.Account >= l.accounts.len {
 		return s
 	}
