@@ -67,6 +67,9 @@ type answerHeader struct {
 const wholeRefund protocol.Amount = -1
 
 func (b Bill) digest() string {
+	if b.Discount {
+		b.Ref = protocol.OfAPaidBill
+	}
 	hash := new(b.entry(0)).ShortHash()
 	return string(hash[:])
 }

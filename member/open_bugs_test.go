@@ -79,18 +79,6 @@ func TestABillThatTheSecondReleasesTableHasLostIsNoticed(t *testing.T) {
 	}
 }
 
-func TestAPartThatWasPaidBackDoesNotCountThoughTheLastPayersClockIsSlow(t *testing.T) {
-	if knownbug.Shown(t, 2845, "the shop has 1.00 of 10.00, and the bill is confirmed") {
-		return
-	}
-	said := newWorld(t).plays("open shop 100.00 office", "open ana 100.00 phone", "open ben 100.00 other", "add till to shop receive-only", "till syncs",
-		"till bills 10.00 named b as q", "phone pays q 9.00 as r", "phone syncs", "office syncs", "office refunds r", "wait 2s",
-		"other clock -1m", "other pays q 1.00 as r2", "till takes r2", "other syncs", "office syncs", "till syncs", "till finds b")
-	if !strings.HasPrefix(said, "partial") {
-		t.Errorf("the shop has 1.00 of 10.00, and the bill is %s", said)
-	}
-}
-
 func TestAPayersClockDoesNotMakeATypedPaymentUnderAnOldGrantSeemOld(t *testing.T) {
 	if knownbug.Shown(t, 2846, "a new payment is doubted wrong_till") {
 		return

@@ -5,10 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 func TestAStaffTillDoesNotReadWagesThatAreMadeGood(t *testing.T) {
@@ -20,18 +18,18 @@ func TestAStaffTillDoesNotReadWagesThatAreMadeGood(t *testing.T) {
 	}
 }
 
-func TestAStaffTillHearsOfAnEarlyRefundThatDoesNotSayThatItIsOfASale(t *testing.T) {
-	if knownbug.Shown(t, 2620, "the till lacks the refund") {
-		return
-	}
-	w := newWorld(t)
-	w.plays("open shop 100.00 office", "add till to shop receive-only", "open ana 100.00 phone", "open ben 100.00 tablet",
-		"office requests 4.00 as q", "phone pays q as sale", "office takes sale")
-	// A reference of its own keeps the mark off, as releases 1.0.0 and 2.0.0 have none.
-	fixture.Must(w.phones["office"].Device.Pay(device.Bill{To: w.accounts["ana"], Amount: 1_00, Ref: "dented", Refund: w.receipts["sale"].Payment.ID()}))
-	w.plays("office refills", "office requests 2.00 as later", "tablet pays later", "tablet syncs", "till syncs", "phone syncs")
-	if w.plays("till syncs", "till lists") == "2" {
-		t.Error("the till lacks the refund")
+func TestAStaffTillHearsOfARefundThatIsConfirmedBeforeItsSale(t *testing.T) {
+	for name, steps := range map[string][]string{
+		"after a loss": {"backup", "phone pays q as sale", "phone syncs", "office syncs", "office refunds sale 1.00", "restore", "office hears"},
+		"a discount":   {"phone pays q 3.00 as sale", "office takes sale", "office refunds sale 1.00 discount"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.plays("open shop 100.00 office", "add till to shop receive-only", "open ana 100.00 phone", "open ben 100.00 tablet", "office requests 4.00 as q")
+			w.plays(steps...)
+			w.plays("office refills", "office requests 2.00 as later", "tablet pays later", "tablet syncs", "till syncs", "phone syncs")
+			require.Equal(t, "3", w.plays("till syncs", "till lists"))
+		})
 	}
 }
 

@@ -34,7 +34,12 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 		}
 	case "refunds":
 		var paid member.Paid
-		if paid, err = p.Refund(w.Context(), nil, s.name(), w.receipts[s[2]].Payment.ID(), s.amount()); !paid.Repeated.IsZero() {
+		var draft member.Draft
+		if draft, err = p.DraftRefundAs(s.name(), w.receipts[s[2]].Payment.ID(), s.amount()); err != nil {
+			return nil, err
+		}
+		draft.Discount = slices.Contains(s, "discount")
+		if paid, err = p.Pay(w.Context(), nil, s.name(), draft); !paid.Repeated.IsZero() {
 			say("repeated")
 		}
 	case "releases":

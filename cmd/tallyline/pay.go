@@ -297,29 +297,39 @@ func (p paid) Text(w io.Writer) {
 
 func refundCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "refund --device DIR DEVICE:SEQ [AMOUNT]",
+		Use:   "refund --device DIR [--discount] DEVICE:SEQ [AMOUNT]",
 		Short: "Pay back a payment to this account",
 		Long: `Pay back a payment to this account, in full or in part.
 
 A refund is a payment of its own that names the original. The device must have
 its receipt, or have synced since it was confirmed.
 
+A bill asks again for a part that is paid back, unless the refund is a discount.
+It is one if you give --discount, or if this device knows that the bill is paid.
+
 Only one device may refund a payment: the one whose request it answers. If it
 answers none, or that device cannot pay, it is the account's oldest that can.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	payer := payFlags(cmd)
+	discount := cmd.Flags().Bool("discount", false, "say that the amount need not be paid again, even if its bill is not paid yet")
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
 		original, err := parseSpend(args[0])
 		if err != nil {
 			return nil, err
 		}
-		return payer.pay(d, []any{original}, args[1:], func() (member.Draft, error) {
+		what := []any{original}
+		if *discount {
+			what = append(what, "discount")
+		}
+		return payer.pay(d, what, args[1:], func() (member.Draft, error) {
 			amount, err := typedAmount(args)
 			if err != nil {
 				return member.Draft{}, err
 			}
-			return member.Account{Device: d}.DraftRefundAs(device.Name{Text: payer.id}, original, amount)
+			draft, err := member.Account{Device: d}.DraftRefundAs(device.Name{Text: payer.id}, original, amount)
+			draft.Discount = *discount
+			return draft, err
 		})
 	})
 }

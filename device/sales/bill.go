@@ -295,10 +295,7 @@ func (t *Table) Collect(ref string, asked protocol.Amount) Collected {
 		t.Ask(t.Account, ref, asked, "")
 	}
 	asked = max(asked, b.asked)
-	c := Collected{Tally: tally(t.lessRefunds(believed(parts, asked)), asked), Ref: ref, Note: b.note, Round: lastRound(parts)}
-	if issued := t.lastSaid(ref); issued != nil && issued.Asked > 0 {
-		c.Tally = t.reckon(*issued).tally()
-	}
+	c := Collected{Tally: t.asBill(ref, tally(believed(parts, asked), asked).Asked).tally(), Ref: ref, Note: b.note, Round: lastRound(parts)}
 	for i := range parts {
 		c.Payments = append(c.Payments, t.describe(parts[i].Sale, t.judge(parts[i].Sale)))
 		parts[i].progress = Saved // payers count every part as paid, even a refused or refunded one
@@ -309,18 +306,11 @@ func (t *Table) Collect(ref string, asked protocol.Amount) Collected {
 	return c
 }
 
-// paidWithout reports whether a bill is paid, or soon may be, without one of its payments. A refund of some of a paid bill does not open it again.
-func (t *Table) paidWithout(id string, amount protocol.Amount, sum Collected) bool {
-	if issued := t.lastSaid(sum.Ref); issued != nil && issued.Asked > 0 {
-		b := t.reckon(*issued)
-		b.Payments = slices.DeleteFunc(b.Payments, func(p Transfer) bool { return p.ID == id })
-		return b.covered()
-	}
-	// Nothing says when a plain request's refunds were made. But one that had to be paid again has begun a new round.
-	parts := t.income(sum.Ref)
-	others := slices.DeleteFunc(sinceRound(lastRound(parts), parts), func(p part) bool { return p.ID() == id })
-	had, kept := tally(others, 0).held(), tally(t.lessRefunds(others), 0).held()
-	return sum.held()-amount >= sum.Asked || had >= sum.Asked && had-kept < sum.Asked
+// paidWithout reports whether a bill is paid, or soon may be, without one of its payments.
+func (t *Table) paidWithout(id string, sum Collected) bool {
+	b := t.asBill(sum.Ref, sum.Asked)
+	b.Payments = slices.DeleteFunc(b.Payments, func(p Transfer) bool { return p.ID == id })
+	return b.lacks() == 0
 }
 
 // Count notes that the seller is being told of some parts of a bill, so that their receipts buy no goods again.

@@ -65,11 +65,9 @@ type Transfer struct {
 	Ref      string              `json:"ref,omitzero"`      // outside one
 	RefundOf string              `json:"refund_of,omitzero"`
 
-	line  Line            // where it was confirmed, if it was
-	early protocol.Amount // what was refunded of it as a part or as an excess, and so no longer counts towards its bill
-	spare protocol.Amount // how much of early was an excess
-	// needless says that it paid the whole bill, and was paid back while the shop kept a part that it had besides.
-	needless bool
+	line     Line            // where it was confirmed, if it was
+	discount protocol.Amount // what its refunds say is one
+	agreed   protocol.Amount // what an earlier release took for a discount, though the refund did not say so
 }
 
 func (b *Issued) walk(c *codec.Codec) {
@@ -94,8 +92,13 @@ func (p *Transfer) walk(c *codec.Codec) {
 	codec.Blob(c, &p.Why)
 	codec.Optional(c, &p.From, func(from *protocol.AccountID, c *codec.Codec) { codec.Number(c, from) })
 	codec.Number(c, &p.To)
-	codec.Signed(c, &p.Amount, &p.Refunded, &p.early, &p.spare)
-	c.Flag(&p.needless)
+	// The third release stored the rest of the refunds in place of what was agreed. It gave no part the flag, and its last amount is no discount.
+	rest, discounted := p.Refunded-p.agreed, p.discount > 0
+	codec.Signed(c, &p.Amount, &p.Refunded, &rest, &p.discount)
+	if c.Flag(&discounted); !discounted {
+		p.discount = 0
+	}
+	p.agreed = max(0, p.Refunded-rest)
 	p.line.Stamp.Walk(c)
 	codec.Signed(c, &p.line.At)
 }

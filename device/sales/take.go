@@ -343,7 +343,7 @@ func (t *Table) compare(k *Taken, at Counter) {
 	}
 	if asked != "" || at.Amount == 0 && TillOf(answered) == t.Device {
 		if sum := t.Collect(cmp.Or(asked, answered), at.Amount); sum.inParts() && !k.Unasked || at.AlwaysSum && asked != "" {
-			k.Bill, k.surplus = &sum, sum.inParts() && !k.Unasked && t.paidWithout(k.ID, k.Amount, sum)
+			k.Bill, k.surplus = &sum, sum.inParts() && !k.Unasked && t.paidWithout(k.ID, sum)
 		}
 	}
 }

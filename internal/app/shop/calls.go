@@ -158,9 +158,10 @@ func (s *Service) pay(c *call) (_ any, err error) {
 
 func (s *Service) refund(c *call) (any, error) {
 	var in struct {
-		ID      string          `json:"id"`
-		Payment string          `json:"payment"`
-		Amount  protocol.Amount `json:"amount"`
+		ID       string          `json:"id"`
+		Payment  string          `json:"payment"`
+		Amount   protocol.Amount `json:"amount"`
+		Discount bool            `json:"discount"`
 	}
 	if err := c.read(maxBody, &in); err != nil {
 		return nil, err
@@ -175,6 +176,7 @@ func (s *Service) refund(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	draft.Discount = in.Discount
 	return s.save(c, in.ID, draft)
 }
 

@@ -150,6 +150,8 @@ export default {
     noteCut: "Their note is longer. Your payment has room for only this much of it.",
     available: (amount) => `With no signal, this device can spend ${amount}.`,
     refundUpTo: (amount) => `You can refund up to ${amount}.`,
+    refundOfSale: "If the bill is not fully paid yet",
+    discount: { label: "The refund is a discount", detail: "The bill will not ask for this amount again." },
     confirmTitle: "Check and pay",
     youPay: "You are paying",
     youRefund: "You are refunding",

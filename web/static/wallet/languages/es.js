@@ -150,6 +150,8 @@ export default {
     noteCut: "Su concepto es más largo. En tu pago solo cabe esta parte.",
     available: (amount) => `Sin señal, este dispositivo puede gastar ${amount}.`,
     refundUpTo: (amount) => `Puedes devolver hasta ${amount}.`,
+    refundOfSale: "Si aún no está pagado todo",
+    discount: { label: "La devolución es un descuento", detail: "No se volverá a pedir este importe." },
     confirmTitle: "Revisa y paga",
     youPay: "Vas a pagar",
     youRefund: "Vas a devolver",

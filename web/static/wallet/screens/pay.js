@@ -3,7 +3,7 @@
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
+import { choices, facts, field, link, list, notice, row, section } from "../../common/widgets.js";
 import { dated, moment, money, time, typed } from "../format.js";
 import { t } from "../language.js";
 import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf, noteField, screenName } from "../parts.js";
@@ -84,10 +84,11 @@ function details(draft) {
 export const refund = aboutPayment((original, signal) => {
   const { id } = original;
   if (!original.refundable) return pay(id, signal);
-  const submit = async ({ amount }) => present(confirm, await call("draftRefund", { id, amount }));
+  const submit = async ({ amount, discount }) => present(confirm, { ...(await call("draftRefund", { id, amount })), discount: Boolean(discount) });
   const fields = [
     payee({ account: original.other }),
     amountField(t.amount, { required: true, value: typed(original.refundable), hint: t.pay.refundUpTo(money(original.refundable)) }),
+    original.request && choices(t.pay.refundOfSale, "checkbox", [{ name: "discount", ...t.pay.discount }]),
   ];
   return { title: t.payment.refund, back: `payment/${id}`, body: form({ fields, label: t.next, submit }) };
 });
