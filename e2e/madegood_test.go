@@ -29,7 +29,7 @@ func TestTheReceiptNumberThatATillPrintsNamesItsSaleAndIsNeededForSeveralTills(t
 	number := regexp.MustCompile(fmt.Sprintf(`%d:%d:\w+`, sale.Device, sale.Seq)).FindString(w.text("payments --device till"))
 	w.do("cooperative make-good STEWARD %s 3.00 %s", shop, number)
 	signed := fixture.Must(device.ParseReceipt(receipt)).Payment
-	require.Equal(t, protocol.ClaimName(signed.ID(), signed.Entry.ShortHash().For(protocol.NotForStaff)), number)
+	require.Equal(t, protocol.ClaimName(signed.ID(), signed.Entry.ShortHash().For(protocol.NotForStaff), nil), number)
 	w.do("sync --device till")
 	w.says(w.text("statement --device till --json"), fmt.Sprintf(`"ref":"%d:%d"`, sale.Device, sale.Seq), `"extension":"07`)
 }

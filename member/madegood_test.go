@@ -1,13 +1,13 @@
 package member_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -72,9 +72,6 @@ func TestASaleThatWasMadeGoodBehindAGapIsRecoupedFromItself(t *testing.T) {
 }
 
 func TestASaleThatWasMadeGoodBehindAGapIsNotRecoupedFromAnother(t *testing.T) {
-	if knownbug.Shown(t, 2801, "the shop has 10.00") {
-		return
-	}
 	if has := madeGoodBehindAGap(t, "r2"); has != "20.00" {
 		t.Errorf("the shop has %s for its two sales", has)
 	}
@@ -88,7 +85,10 @@ func TestABillIsNoLongerPaidOnceAnotherSaleHasTakenItsMoneyBack(t *testing.T) {
 				w.plays("open shop 0.00 till second", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 200.00 office", "backup",
 					"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till bills 10.00 named a as q", "second bills "+other+" named b as q2",
 					"phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes r2", "restore", "till syncs",
-					"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till", meanwhile, "stall syncs", "second syncs")
+					"add new to ana replacing phone", "office pays ana 50.00", "office syncs")
+				sale := w.receipts["r"].Payment // Its receipt number is cut short of the payer's signature.
+				w.order(protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["ana"], To: sale.Entry.To, Amount: 10_00, Spend: sale.ID(), Sale: sale.Entry.ShortHash().For(protocol.ForStaff)})
+				w.plays(meanwhile, "stall syncs", "second syncs")
 				require.Regexp(t, "^(refused|pending|partial)", w.plays("till syncs", "till finds a"))
 				require.Contains(t, w.plays("till warns")+w.plays("till waits"), "forked")
 				require.Equal(t, want, w.plays("till syncs", "till finds a"))
@@ -103,6 +103,53 @@ func TestABillIsNoLongerPaidOnceAnotherSaleHasTakenItsMoneyBack(t *testing.T) {
 func TestATillForStaffThatHasOnlyHeardOfVersionThreeDoesNotShutItselfOut(t *testing.T) {
 	w := newWorld(t)
 	w.plays("rules 2", "open ada 0.00", "add till to ada receive-only", "till syncs", "open ben 100.00 phone", "phone pays ada 7.00 as r", "till takes r", "rules 3", "till hears")
-	_, sale, _ := protocol.ParseClaim(fixture.Must(w.phones["till"].Device.Receipts())[0].Claim())
-	require.Equal(t, protocol.ForStaff, sale.Audience())
+	var claim protocol.Action
+	require.NoError(t, claim.ReadClaim(fixture.Must(w.phones["till"].Device.Receipts())[0].Claim()))
+	require.Equal(t, protocol.ForStaff, claim.Sale.Audience())
+}
+
+// waitsBehindAGap leaves a bill of 10.00 with a receipt r that the ledger cannot pay, from a phone that is lost.
+func waitsBehindAGap(t *testing.T) *world {
+	w := newWorld(t)
+	w.plays("open shop 100.00 till", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 100.00 office", "backup",
+		"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till listens", "till bills 10.00 named a as q", "phone pays q as r", "till takes r",
+		"restore", "till syncs", "add new to ana replacing phone", "office pays ana 50.00", "office syncs", "till tells")
+	return w
+}
+
+func TestABillThatIsMadeGoodIsToldOnceAndCanBeRefunded(t *testing.T) {
+	w := waitsBehindAGap(t)
+	require.Equal(t, "bill.confirmed", w.plays("make-good r from ana off till", "till syncs", "till tells"))
+	id := w.receipts["r"].Payment.ID()
+	require.EqualValues(t, 10_00, fixture.Must(w.phones["till"].Sale(fmt.Sprintf("%d:%d", id.Device, id.Seq))).Refundable)
+	require.Empty(t, w.plays("till refunds r"))
+	require.Equal(t, "refunded 10.00", w.plays("till finds a"))
+	require.Equal(t, "over_refund", w.plays("till refunds r 0.01"))
+}
+
+func TestABillThatIsPartlyMadeGoodWaitsForItsReceipt(t *testing.T) {
+	w := waitsBehindAGap(t)
+	require.Equal(t, "pending 4.00", w.plays("make-good r 4.00 from ana off till", "till syncs", "till finds a"))
+	require.Equal(t, "bill.pending", w.plays("till tells"))
+	require.Empty(t, w.plays("till owes"))
+	require.Equal(t, "over_refund", w.plays("till refunds r 4.01"))
+	require.Equal(t, "confirmed 10.00", w.plays("stall syncs", "till syncs", "till syncs", "till finds a"))
+	require.NotRegexp(t, "incoming|outgoing", w.plays("till tells"))
+	require.Equal(t, "10.00", w.plays("balance shop"))
+}
+
+// A payee must not keep both payments by making up a hash for a true sale.
+func TestAFalseReceiptNumberDoesNotPayTwice(t *testing.T) {
+	w := waitsBehindAGap(t)
+	sale := w.receipts["r"].Payment
+	charge := protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["ana"], To: w.accounts["shop"], Amount: 10_00, Spend: sale.ID(), Proof: sale.Proof()}
+	for _, i := range []int{0, 15} {
+		charge.Sale = sale.Entry.ShortHash()
+		charge.Sale[i] ^= 0x80
+		require.Equal(t, protocol.NotOwed, w.live.Try(charge).Code)
+	}
+	charge.Proof = nil
+	require.Equal(t, protocol.OK, w.live.Try(charge).Code)
+	require.Equal(t, "10.00", w.plays("stall syncs", "till syncs", "till syncs", "balance shop"))
+	require.EqualValues(t, 2, w.live.Account(w.accounts["ana"]).Devices[0].Tip)
 }

@@ -130,7 +130,7 @@ func (a Account) Sale(id string) (s Sale, err error) {
 	if s.Payment, err = device.Peek(a.Device, func(t *sales.Table) *sales.Payment { return t.Payment(id) }); s.Payment == nil {
 		return s, cmp.Or(err, protocol.Errorf(device.NoReceipt, "this device knows of no payment %s", id))
 	}
-	if s.Kind != protocol.MovedBySpend || s.Status != sales.Saved && s.Status != sales.Confirmed {
+	if s.Kind != protocol.MovedBySpend || s.Status != sales.Saved && s.Status != sales.Confirmed && s.Reason != protocol.Code(protocol.MovedByMakingGood) {
 		return s, nil
 	}
 	if s.Spend.Device == a.Device.Identity().Device && (s.Status == sales.Saved || a.Device.LastReceipt(s.Spend.Seq) != "") {

@@ -180,7 +180,7 @@ func (w *world) play(s step) string {
 		p := w.receipts[s[1]]
 		a := protocol.Action{Kind: protocol.MakeGood, To: p.Payment.Entry.To, Amount: cmp.Or(s.amount(), p.Payment.Entry.Amount), Spend: p.Payment.ID(), Displaced: true}
 		if slices.Contains(s, "off") {
-			_, a.Sale, _ = protocol.ParseClaim(fixture.Must(w.phones[s.after("off")].Sale(fmt.Sprintf("%d:%d", a.Spend.Device, a.Spend.Seq))).Claim)
+			require.NoError(w, a.ReadClaim(fixture.Must(w.phones[s.after("off")].Sale(fmt.Sprintf("%d:%d", a.Spend.Device, a.Spend.Seq))).Claim))
 			require.NotZero(w, a.Sale)
 		}
 		if slices.Contains(s, "from") {

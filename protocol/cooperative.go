@@ -105,31 +105,46 @@ func refField(a *Action, c *codec.Codec) { walkText(c, &a.Ref, MaxRefBytes) }
 
 func spendField(a *Action, c *codec.Codec) {
 	a.Spend.walk(c)
-	named := a.Sale != ShortHash{}
-	if walkFlags(c, &a.Displaced, &named); named {
+	named, proved := a.Sale != ShortHash{}, a.Proof != nil
+	if walkFlags(c, &a.Displaced, &named, &proved); named {
 		c.Fixed(a.Sale[:])
 		c.Require(a.Sale != ShortHash{}, "an empty hash is written out")
+	}
+	if c.Require(named || !proved, "the proof is of no sale"); proved {
+		if c.Reading() {
+			a.Proof = new(SaleProof)
+		}
+		a.Proof.walk(c)
 	}
 }
 
 // ClaimName names one sale among those that a fork has given the same number: DEVICE:SEQ, its entry's hash, and two digits that catch most slips.
-func ClaimName(id SpendID, sale ShortHash) string {
-	name := fmt.Sprintf("%d:%d:%x", id.Device, id.Seq, sale[:])
-	return fmt.Sprintf("%s%02x", name, HashOf([]byte(name))[0])
+// A proof follows with two more, so that the name is whole without it.
+func ClaimName(id SpendID, sale ShortHash, proof *SaleProof) string {
+	checked := func(name string) string { return fmt.Sprintf("%s%02x", name, HashOf([]byte(name))[0]) }
+	name := checked(fmt.Sprintf("%d:%d:%x", id.Device, id.Seq, sale[:]))
+	if proof != nil {
+		name = checked(name + hex.EncodeToString(encode(proof.walk)))
+	}
+	return name
 }
 
-// ParseClaim reads a ClaimName, or just the name of a spend.
-func ParseClaim(text string) (id SpendID, sale ShortHash, err error) {
+// ReadClaim sets the spend that an action makes good, from a ClaimName or just the name of a spend.
+func (a *Action) ReadClaim(text string) (err error) {
 	text = strings.ToLower(strings.Join(strings.Fields(text), ""))
 	parts := strings.SplitN(text, ":", 3)
-	if id, err = ParseSpend(strings.Join(parts[:min(2, len(parts))], ":")); err != nil || len(parts) < 3 {
-		return id, sale, err
+	if a.Spend, err = ParseSpend(strings.Join(parts[:min(2, len(parts))], ":")); err != nil || len(parts) < 3 {
+		return err
 	}
 	digits, _ := hex.DecodeString(parts[2])
-	if copy(sale[:], digits); ClaimName(id, sale) != text {
-		return id, sale, Errorf(Malformed, "%q is mistyped; read the receipt number off the payee's till again", text)
+	if n := copy(a.Sale[:], digits) + 1; len(digits) > n {
+		a.Proof = new(SaleProof)
+		a.Proof.walk(codec.Reader(digits[n:]))
 	}
-	return id, sale, nil
+	if ClaimName(a.Spend, a.Sale, a.Proof) != text {
+		return Errorf(Malformed, "%q is mistyped; read the receipt number off the payee's till again", text)
+	}
+	return nil
 }
 
 func sayLevy(a *Action) Sentence {
@@ -181,7 +196,7 @@ func sayMakeGood(a *Action) Sentence {
 		s = slices.Replace(s, 2, 3, " from the payer, ", any(a.Account), ", to ")
 	}
 	if a.Sale != (ShortHash{}) {
-		s = append(s, ", whose receipt number is ", ClaimName(a.Spend, a.Sale))
+		s = append(s, ", whose receipt number is ", ClaimName(a.Spend, a.Sale, a.Proof))
 	}
 	if a.Displaced {
 		s = append(s, ", on the stewards' word that another payment was confirmed under that number")

@@ -122,6 +122,9 @@ func (a *Action) CheckNames(rules int) error {
 // rules returns the first version of the rules that has the action.
 func (a *Action) rules() int {
 	spec, _ := a.Kind.Spec()
+	if a.Kind.MakesGood() && a.Proof != nil {
+		return 4
+	}
 	for name := range a.names() {
 		if len(name) > MaxNameBytes {
 			return max(spec.Since, 2)

@@ -148,8 +148,9 @@ func TestLong_ASaleIsMadeGoodByTheNumberThatItsTillShows(t *testing.T) {
 		number := stall.Eval(`() => document.body.innerText.match(/Payment number\n(.*)/)[1]`)
 		spend, err := protocol.ParseSpend(number)
 		require.NoError(t, err)
-		claimed, sale, err := protocol.ParseClaim(stall.Eval(`() => document.body.innerText.match(/Receipt number\n(.*)/)[1]`))
-		require.NoError(t, err)
+		var claim protocol.Action
+		require.NoError(t, claim.ReadClaim(stall.Eval(`() => document.body.innerText.match(/Receipt number\n(.*)/)[1]`)))
+		claimed, sale := claim.Spend, claim.Sale
 		require.Equal(t, spend, claimed)
 		require.Equal(t, fixture.Must(device.ParseReceipt(paid.Receipt)).Payment.Entry.ShortHash().For(protocol.NotForStaff), sale)
 		c.Order(protocol.Action{Kind: protocol.MakeGood, To: stall.key.Account, Amount: 4_00, Spend: spend, Sale: sale, Displaced: true})

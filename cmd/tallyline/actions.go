@@ -159,7 +159,7 @@ func payeeArgument(a *protocol.Action, text string) (err error) {
 }
 
 func spendArgument(a *protocol.Action, text string) (err error) {
-	if a.Spend, a.Sale, err = protocol.ParseClaim(text); err != nil {
+	if err = a.ReadClaim(text); err != nil {
 		return cli.Usagef("%v", err)
 	}
 	return nil

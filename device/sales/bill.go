@@ -118,6 +118,7 @@ type part struct {
 	progress  Progress
 	anonymous bool
 	amount    protocol.Amount
+	rest      protocol.Amount // see paid
 	due       protocol.Amount // when it was asked for, by its reference
 	round     int
 }
@@ -128,9 +129,9 @@ func (t *Table) partsOf(to protocol.AccountID, ref string) (parts []part) {
 	own := t.unlisted(word, func(e *protocol.Entry) bool { return strings.HasPrefix(e.Ref, ref) })
 	for _, s := range slices.AppendSeq(slices.Collect(own), t.billed(to, ref)) {
 		if first, due, round := splitRef(s.Ref); first == ref && s.To == to && !s.isRefund() {
-			s = t.forItsBill(s)
+			s, rest := t.paid(s)
 			v := t.judge(s)
-			parts = append(parts, part{s, v.Progress, !v.Listed && s.Has(Shown) && t.received(s).Anonymous(), s.Amount, due, round})
+			parts = append(parts, part{s, v.Progress, !v.Listed && s.Has(Shown) && t.received(s).Anonymous(), s.Amount, rest, due, round})
 		}
 	}
 	return parts
@@ -170,7 +171,7 @@ func (t Tally) inParts() bool { return t.Asked > 0 && (t.Parts != 1 || t.Paid+t.
 func tally(parts []part, asked protocol.Amount) Tally {
 	t := Tally{Asked: asked}
 	for _, p := range parts {
-		if t.Asked = max(t.Asked, p.due); p.progress.good() {
+		if t.Asked, t.Pending = max(t.Asked, p.due), t.Pending+p.rest; p.progress.good() {
 			t.Paid, t.Parts = t.Paid+p.amount, t.Parts+1
 		} else if p.progress == Pending {
 			t.Pending, t.Parts = t.Pending+p.amount, t.Parts+1
@@ -242,7 +243,7 @@ func leftOf(due protocol.Amount, parts []part) protocol.Amount {
 	left, after := due, protocol.Amount(0)
 	for _, p := range parts {
 		if p.progress != Refused {
-			after += p.amount
+			after += p.amount + p.rest
 		}
 		left = min(left, p.due-after)
 	}
@@ -319,7 +320,7 @@ func (t *Table) Count(ref string, told func(*Sale) bool) (before bool, taken []s
 	taken = []string{}
 	for _, p := range t.income(FirstRef(ref)) {
 		if s := p.Sale; told(s) {
-			s = cmp.Or(t.get(s.Key), s) // as it is stored; see forItsBill
+			s = cmp.Or(t.get(s.Key), s) // as it is stored; see paid
 			if before = before || s.Has(Counted); s.Has(Shown) {
 				taken = append(taken, s.ID())
 			}

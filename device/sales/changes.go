@@ -45,9 +45,11 @@ func (t *Table) note(old *Sale, was Verdict, s *Sale, is Verdict) {
 			t.noteBill(original)
 		}
 	}
-	bill := t.noteBill(row)
+	bill := t.noteBill(t.claimedBy(row))
 	if t.EventsSince == 0 || !row.Has(Shown) && row.settledAt() < t.EventsSince {
 		return
+	} else if bill != "" && (row.Kind == protocol.MovedByRecouping || is.Why == wasMadeGood) {
+		return // the line that made it good is the bill's news, and then its own
 	}
 	id := fmt.Sprintf("%s %d", row.ID(), row.Amount)
 	if row.Kind == protocol.MovedBySpend { // a receipt's row takes the place of its line's

@@ -68,6 +68,7 @@ type Transfer struct {
 	line     Line            // where it was confirmed, if it was
 	discount protocol.Amount // what its refunds say is one
 	agreed   protocol.Amount // what an earlier release took for a discount, though the refund did not say so
+	rest     protocol.Amount // see paid; it is not stored, since the row of an open receipt stays
 }
 
 func (b *Issued) walk(c *codec.Codec) {
@@ -92,13 +93,13 @@ func (p *Transfer) walk(c *codec.Codec) {
 	codec.Blob(c, &p.Why)
 	codec.Optional(c, &p.From, func(from *protocol.AccountID, c *codec.Codec) { codec.Number(c, from) })
 	codec.Number(c, &p.To)
-	// The third release stored the rest of the refunds in place of what was agreed. It gave no part the flag, and its last amount is no discount.
-	rest, discounted := p.Refunded-p.agreed, p.discount > 0
-	codec.Signed(c, &p.Amount, &p.Refunded, &rest, &p.discount)
+	// The third release stored what was returned in place of what was agreed. It gave no part the flag, and its last amount is no discount.
+	returned, discounted := p.Refunded-p.agreed, p.discount > 0
+	codec.Signed(c, &p.Amount, &p.Refunded, &returned, &p.discount)
 	if c.Flag(&discounted); !discounted {
 		p.discount = 0
 	}
-	p.agreed = max(0, p.Refunded-rest)
+	p.agreed = max(0, p.Refunded-returned)
 	p.line.Stamp.Walk(c)
 	codec.Signed(c, &p.line.At)
 }

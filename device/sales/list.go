@@ -96,7 +96,7 @@ func (t *Table) describe(s *Sale, v Verdict) *Payment {
 		p.Doubt = DoubtOf(r.Why)
 	}
 	if r.Progress != Confirmed {
-		p.Waits, p.Claim = r.Waits, r.Claim()
+		p.Waits, p.Claim = r.Waits, t.proved(r, s).Claim()
 	}
 	return p
 }

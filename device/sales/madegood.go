@@ -7,8 +7,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// The stewards can pay for a sale whose spend the ledger has not paid. That line of the statement counts
-// in the takings, in the sale's place. It names no bill, so the sale still stands for it there.
+// The stewards can pay for a sale whose spend the ledger has not paid. That line of the statement is the sale's money.
+// The history and the takings have the line, as the balance does. Everything else has the sale, by way of paid and claimedBy.
 //
 // From version 3 of the rules, the line names the very sale if the stewards gave its receipt number. Any other line has only
 // the sale's number, which a cheat can have used at each of an account's tills. So where there are several,
@@ -117,7 +117,18 @@ func (t *Table) ownAudience() protocol.Audience {
 }
 
 // Claim returns the receipt number, which the stewards need to make the payment good.
-func (r Received) Claim() string { return protocol.ClaimName(r.SpendID, r.sale) }
+func (r Received) Claim() string { return protocol.ClaimName(r.SpendID, r.sale, r.proof) }
+
+// proved adds the payer's signature to the Claim of a receipt that lies behind a gap, since the ledger then knows nothing else of it.
+func (t *Table) proved(r Received, s *Sale) Received {
+	if (r.Waits == NeedsPayer || s.Receipt.Found&Short != 0) && !r.Progress.Settled() && t.Roster.Committee().Rules >= 4 {
+		_, own := unpackHandIns(t.handIn(s.Key).packed)
+		if command, err := protocol.DecodeCommand(t.Roster.Ledger, own); err == nil && command.HandIn != nil {
+			r.proof = command.HandIn.Proof()
+		}
+	}
+	return r
+}
 
 func (t *Table) hasOtherTills() bool {
 	view := t.LastHeard().Account
@@ -126,12 +137,21 @@ func (t *Table) hasOtherTills() bool {
 
 // standIn returns the row that has made a sale good, with only the amount that was kept, or nil.
 func (t *Table) standIn(s *Sale) *Sale {
-	if s.Has(MadeGood) && t.judge(s).Why == wasMadeGood {
-		for line := range t.under(keyOf(byNumber, 0, s.Line.Stamp.Height)...) {
-			if line.Kind == protocol.MovedByMakingGood && line.To == t.Account && line.Ref == spendName(s.SpendID) {
-				line.Amount = t.keptOf(line)
-				return line
-			}
+	if !s.Has(MadeGood) || t.judge(s).Why != wasMadeGood {
+		return nil
+	}
+	line := t.lineFor(s)
+	if line != nil {
+		line.Amount = t.keptOf(line)
+	}
+	return line
+}
+
+// lineFor returns the row for which a sale is marked MadeGood, or nil.
+func (t *Table) lineFor(s *Sale) *Sale {
+	for line := range t.under(keyOf(byNumber, 0, s.Line.Stamp.Height)...) {
+		if line.Kind == protocol.MovedByMakingGood && line.To == t.Account && line.Ref == spendName(s.SpendID) {
+			return line
 		}
 	}
 	return nil
@@ -150,16 +170,33 @@ func (t *Table) standsIn(line *Sale) bool {
 	return false
 }
 
-// forItsBill returns a sale as its bill counts it: confirmed, for as much as was made good. A receipt that may be
-// forged could have the number of another sale, so it is left as it is.
-func (t *Table) forItsBill(s *Sale) *Sale {
+// paid returns a sale as money: one that was made good is confirmed, for as much as the stewards paid. Bills and refunds see
+// no other form of it. rest is what its receipt may yet bring. A receipt that may be forged could have the number of another sale, so it is left as it is.
+func (t *Table) paid(s *Sale) (_ *Sale, rest protocol.Amount) {
 	line := t.standIn(s)
 	if line == nil || line.Amount <= 0 || s.mayBeForged() {
-		return s
+		return s, 0
+	} else if t.judge(s).Open {
+		rest = max(0, s.Amount-line.Amount)
 	}
-	paid := *s
-	paid.Marks, paid.Amount = s.Marks&^MadeGood|Listed, min(s.Amount, line.Amount)
-	return &paid
+	money := *s
+	money.Marks, money.Amount = s.Marks&^MadeGood|Listed, line.Amount
+	return &money, rest
+}
+
+// claimedBy returns the sale that a line makes good or recoups, unless that may well be another till's, or else the line itself.
+func (t *Table) claimedBy(line *Sale) *Sale {
+	if line.Kind == protocol.MovedByMakingGood && line.To == t.Account || line.Kind == protocol.MovedByRecouping && line.From == t.Account {
+		id, _ := protocol.ParseSpend(line.Ref)
+		for s := range t.under(spendKey(byNumber, id)...) {
+			may, named := line.Extension.Claims(&s.Entry)
+			mine := named || !t.hasOtherTills() || t.judge(s).Progress != Refused || t.standIn(s) != nil
+			if may && mine && s.Has(Shown) && s.Receipt.Found&unproven == 0 && !s.mayBeForged() {
+				return s
+			}
+		}
+	}
+	return line
 }
 
 // settleMadeGood takes in that a sale has been made good, and reports whether that was in full. Nothing is then amiss for the seller.

@@ -31,7 +31,8 @@ type Received struct {
 	Name string `json:"name,omitzero"`
 
 	unproven bool
-	sale     protocol.ShortHash // for Claim; of the entry as it was signed, and not as it is spelt out for people
+	sale     protocol.ShortHash  // for Claim; of the entry as it was signed, and not as it is spelt out for people
+	proof    *protocol.SaleProof // likewise
 }
 
 // causes finish the sentences of Doubt and Problem.
@@ -163,7 +164,7 @@ func (t *Table) Receipts() (list []Received) {
 	}
 	slices.SortFunc(kept, byArrival)
 	for _, s := range kept {
-		list = append(list, t.received(s))
+		list = append(list, t.proved(t.received(s), s))
 	}
 	return list
 }

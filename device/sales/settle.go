@@ -187,6 +187,11 @@ func (t *Table) Settle(a Answers) (open []*Question, news []Received) {
 			if t.change(s, func() { t.decide(s, q, Answer{Fate: fate, Stamp: a.Stamp, At: a.At}) }); !t.settleMadeGood(s) && !known {
 				news = append(news, t.received(s))
 			}
+			if fate != Paid && s.Has(Contested) && t.noteBill(s) != "" { // so the line is no news of its bill after all
+				if line := t.lineFor(s); line != nil {
+					t.note(nil, Verdict{}, line, t.judge(line))
+				}
+			}
 			if fate == Paid && !known && TillOf(s.Ref) == t.Device {
 				bills = append(bills, FirstRef(s.Ref))
 			}

@@ -57,7 +57,8 @@ func TestAnUpgradeGoesByTheSaleThatALineNamesAndByWhatWasRecouped(t *testing.T) 
 
 			table := Open(store, context)
 			s = table.get(s.Key)
-			if bill, sale := table.judge(table.forItsBill(s)), table.judge(s); c.paid != (bill.Progress == Confirmed) || c.paid != (sale.Why == wasMadeGood) {
+			money, _ := table.paid(s)
+			if bill, sale := table.judge(money), table.judge(s); c.paid != (bill.Progress == Confirmed) || c.paid != (sale.Why == wasMadeGood) {
 				t.Errorf("%s: the sale is %v, and for its bill %v", name, sale.State, bill.State)
 			}
 			return nil

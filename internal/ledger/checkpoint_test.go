@@ -164,3 +164,13 @@ func TestACheckpointOfManyBuffersIsReadBackAsItWasWritten(t *testing.T) {
 	fixture.Must(fixture.Must(restoreState(l)).Snapshot().WriteTo(&again))
 	require.True(t, bytes.Equal(written.Bytes(), again.Bytes()))
 }
+
+func TestACheckpointKeepsWhichClaimsWereProved(t *testing.T) {
+	l := smallState()
+	first, second := claim{protocol.SpendID{Device: 1, Seq: 1}, 1}, claim{protocol.SpendID{Device: 1, Seq: 2}, 1}
+	l.claims.add(metClaim{claim: first, amount: 1})
+	l.provedClaims.add(l.claims.len)
+	l.claims.add(metClaim{claim: second, amount: 1})
+	made := fixture.Must(restoreState(l)).madeGood[1]
+	require.Equal(t, []bool{false, true}, []bool{made[first].proved, made[second].proved})
+}

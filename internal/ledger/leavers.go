@@ -96,6 +96,7 @@ type metClaim struct {
 	amount protocol.Amount
 	sale   protocol.ShortHash // or zero for any under that number
 	from   protocol.AccountID // the reserve, or the payer
+	proved bool               // the device signed that sale; only the index has this, from state.provedClaims
 }
 
 func (l *Ledger) indexClaim(c metClaim) {
@@ -121,6 +122,7 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 	d, c := l.devices.at(a.Spend.Device), claim{a.Spend, a.To}
 	_, met := l.madeGood[c.Device][c]
 	unknown := c.Seq > l.lastKnown(d) && (!d.lost || from == protocol.Reserve)
+	proved := l.Rules() >= 4 && a.Proof != nil
 	switch passed := c.Seq <= d.tip; {
 	case !l.hasAccount(a.To) || a.To == protocol.Reserve:
 		return protocol.Result{Code: protocol.UnknownAccount}
@@ -130,11 +132,16 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.NotOwed}
 	case l.Rules() >= 3 && a.Sale.Audience() == protocol.Unsaid && l.hasStaffTill(a.To): // which must hear of a sale, and must not hear of wages
 		return protocol.Result{Code: protocol.NotOwed}
+	case proved && !a.Proves(l.id, d.key):
+		return protocol.Result{Code: protocol.NotOwed}
 	case a.Amount > funds:
 		return protocol.Result{Code: protocol.NoFunds}
 	}
-	l.claims.add(metClaim{c, a.Amount, a.Sale, from})
-	l.indexClaim(metClaim{c, a.Amount, a.Sale, from})
+	if proved {
+		l.provedClaims.add(l.claims.len)
+	}
+	l.claims.add(metClaim{c, a.Amount, a.Sale, from, false})
+	l.indexClaim(metClaim{c, a.Amount, a.Sale, from, proved})
 	l.transfer(protocol.Posting{Kind: protocol.MovedByMakingGood, Account: from, To: a.To, Amount: a.Amount, Ref: protocol.ClaimRef(a.Spend, a.Sale, l.Rules())})
 	return protocol.Result{}
 }
@@ -142,11 +149,11 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 // recoup returns what was made good for spends that have just been confirmed after all, so that no
 // payee is paid twice. The money has only now come in, so it is free.
 func (l *Ledger) recoup(run *protocol.Segment) {
-	// Only a device that is barred has two sales under one number. For any other, a false hash must not pay twice.
+	// Only a device that is barred, or a claim with its signature, shows two sales under one number. A false hash must not pay twice.
 	barred := l.devices.at(run.Device).barredAt > 0
 	for seq, e := range run.All() {
 		c := l.madeGood[run.Device][claim{protocol.SpendID{Device: run.Device, Seq: seq}, e.To}]
-		if amount := min(c.amount, e.Amount); amount > 0 && (!barred || l.isFor(c, &e)) {
+		if amount := min(c.amount, e.Amount); amount > 0 && (!barred && !c.proved || l.isFor(c, &e)) {
 			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: e.To, To: c.from, Amount: amount, Ref: protocol.ClaimRef(c.SpendID, c.sale, l.Rules())})
 		}
 	}

@@ -45,11 +45,9 @@ func TestOnlyTheSaleThatWasMadeGoodIsRecouped(t *testing.T) {
 			action := protocol.Action{Kind: protocol.MakeGood, To: shop, Amount: c.claimed.Amount, Spend: protocol.SpendID{Device: phone.Device, Seq: 2}}
 			require.ErrorContains(t, steward.CheckClaim(t.Context(), reader, &action), "receipt number")
 
-			claim := protocol.ClaimName(action.Spend, clone.Entries[1].ShortHash().For(c.audience))
-			_, _, err := protocol.ParseClaim(claim[:len(claim)-1])
-			fixture.WantCode(t, err, protocol.Malformed)
-			action.Spend, action.Sale, err = protocol.ParseClaim(claim)
-			require.NoError(t, err)
+			claim := protocol.ClaimName(action.Spend, clone.Entries[1].ShortHash().For(c.audience), nil)
+			fixture.WantCode(t, action.ReadClaim(claim[:len(claim)-1]), protocol.Malformed)
+			require.NoError(t, action.ReadClaim(claim))
 			require.NoError(t, steward.CheckClaim(t.Context(), reader, &action))
 			committee.Order(action)
 			committee.Confirm(phone.Sync(2, 2, protocol.Request{}))
