@@ -67,6 +67,24 @@ func TestAShopSellsPaysAndRefundsThroughItsService(t *testing.T) {
 	w.check(s.process.Wait())
 }
 
+func TestARefundOfAPartIsAskedForAgainUnlessItIsADiscount(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "100", "till")
+	w.member("farm", "100", "phone")
+	s := w.service("")
+	bill := s.ask("POST /v1/bills", `{"id": "a", "amount": 1000}`)
+	w.do("receive --device till %s", w.do("pay --device phone %s 6 --part", bill.Request).Receipt)
+	part := s.ask("GET /v1/bills/a", "").Payments[0].ID
+	due := func(want int) { w.equal("what is due", s.ask("GET /v1/bills/a", "").Due, want) }
+	w.do("refund --device till %s 1 --discount", part)
+	due(4_00)
+	s.ask("POST /v1/refunds", `{"id": "off", "payment": %q, "amount": 100, "discount": true}`, part)
+	due(4_00)
+	w.refused("name_used", "refund --device till %s 1 --id off", part)
+	w.do("refund --device till %s 1", part)
+	due(5_00)
+}
+
 func TestTheServiceRefusesBadCallsAndPaysNothing(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "100", "till")

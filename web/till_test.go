@@ -239,6 +239,27 @@ func TestLong_ABillIsCalledPaidInFullOnlyOnce(t *testing.T) {
 	shows(pay(1, sales.FirstRef(ref)+"/50.02"), "good", "This payment is good", "+0.01")
 }
 
+func TestLong_ARefundSaysThatItIsADiscountOnlyIfItsBoxIsTicked(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.Press("Get paid", "8", "Show my request")
+	paid := fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))))
+	c.Sync(tom)
+	stall.See("This payment is good")
+	stall.Press("Done")
+	for amount, mark := range map[string]string{"1.00": protocol.OfASale, "2.00": protocol.OfAPaidBill} {
+		stall.Eval(`(id) => { location.hash = "refund/" + id }`, fmt.Sprint(tom.Identity().Device, ":", paid.Seq))
+		stall.See("The refund is a discount")
+		if stall.Type("Amount", amount); mark == protocol.OfAPaidBill {
+			stall.Eval(`() => document.querySelector("[name=discount]").click()`)
+		}
+		stall.Press("Continue", "Pay "+amount)
+		require.Equal(t, mark, fixture.Must(device.ParseReceipt(stall.shownCode())).Payment.Entry.Ref)
+		stall.Press("Done")
+	}
+}
+
 func TestLong_ARefundsReceiptDoesNotLookLikeASale(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
