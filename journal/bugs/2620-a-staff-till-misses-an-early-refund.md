@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the model that fixed a part of [2547](2547-a-staff-till-can-still-learn-a-wage.md). It is a cost of that fix.
 
@@ -18,4 +18,8 @@ The till calls no receipt good because of this, since the sale belongs to the ow
 | List it beside its sale | The nodes would need a new index, from each payment to its refunds. |
 | End the till's statement there until the sale is confirmed | One payer who stays away would hold up all the shop's bills. |
 
-**Test.** `TestAStaffTillHearsOfAnEarlyRefundThatDoesNotSayThatItIsOfASale`, which is expected to fail.
+**Fix.** Every refund of a request's payment is marked, whether or not that payment is confirmed. From version 4, the nodes also take the mark of a discount for that of a sale.
+
+**What is left.** Releases 1.0.0 and 2.0.0 mark nothing, so the changelog says to upgrade them. Under version 3, a discount that is confirmed before its sale can be missed, since a refund has only one reference.
+
+**Test.** `TestAStaffTillHearsOfARefundThatIsConfirmedBeforeItsSale`.

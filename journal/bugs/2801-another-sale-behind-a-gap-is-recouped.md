@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the model that fixed [2666](2666-making-good-confirms-another-tills-bill.md), with a story.
 
@@ -11,8 +11,10 @@ The ledger took the first 10.00 back, so both bills were `confirmed` and the sho
 
 **What was tried.** The ledger also compared them if the device was lost and its own account had paid. But a payee who made up a receipt number for a true sale then kept both payments, at an honest member's cost, and asking that member would not show it. That is worse, so it was taken out.
 
-The ledger cannot tell a made-up hash from that of a second sale unless the order carries the signed receipt. That was not tried. The stewards can pay the second sale with `cooperative pay`.
+**Fix.** From version 4, the receipt number of a sale behind a gap carries the payer's signature, and so does the order. The ledger checks it, and then compares the hashes. A made-up hash has no signature, so it cannot pay twice.
 
-**Test.** `TestASaleThatWasMadeGoodBehindAGapIsNotRecoupedFromAnother`, in `member`, is expected to fail.
+**Cost.** Such a number has over 200 characters. An order with no signature is still taken, and is recouped as before. Refusing it would strand a number that was noted from an earlier release, or from a wallet that has since been erased.
+
+**Tests.** `TestASaleThatWasMadeGoodBehindAGapIsNotRecoupedFromAnother` and `TestAFalseReceiptNumberDoesNotPayTwice`, in `member`.
 
 **The till.** A model that tested the fix of 2666 found that the till still called such a bill paid, with no notice. It now takes a `recouped` line off what was made good, and hands the receipt in again. `TestABillIsNoLongerPaidOnceAnotherSaleHasTakenItsMoneyBack` shows that.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: the model that fixed [2647](2647-a-receipt-revives-a-refunded-part.md).
 
@@ -8,7 +8,10 @@ Found by: the model that fixed [2647](2647-a-receipt-revives-a-refunded-part.md)
 
 **Cause.** A refund before the last part must be paid again, and one after it is a discount. Only the two devices' dates say which came first.
 
-**Why we know of no fix.** The refund and the last part are signed on devices that have not heard from each other. A slow payer who pays after the refund signs the same bytes as a right one who pays before it, and the ledger may confirm them in either order. So the till must judge both alike. The ledger's order was tried, and is wrong whenever either device syncs late.
-The till could count every such refund as the return of a part. It would then never call this bill paid, but would ask again for each true discount that was given before the last payer synced, with every clock right.
+It needed no wrong clock: a refund in the same second as the last part, or before that part was shown, did the same.
 
-**Test.** `TestAPartThatWasPaidBackDoesNotCountThoughTheLastPayersClockIsSlow`, which is expected to fail.
+**Fix.** [A refund says what it is](../what-a-refund-means.md), and no clock is asked.
+
+**Cost.** A seller who gives a discount before the device knows that the bill is paid must say so.
+
+**Tests.** The transcripts "A part that was paid back does not count, though the last payer's clock is slow" and "A refund that does not say so is no discount, though the last part was paid before it".
