@@ -73,7 +73,7 @@ func TestARefundOfAPartIsAskedForAgainUnlessItIsADiscount(t *testing.T) {
 	w.member("farm", "100", "phone")
 	s := w.service("")
 	bill := s.ask("POST /v1/bills", `{"id": "a", "amount": 1000}`)
-	w.do("receive --device till %s", w.do("pay --device phone %s 6 --part", bill.Request).Receipt)
+	w.says(w.text("receive --device till %s", w.do("pay --device phone %s 6 --part", bill.Request).Receipt), "6.00 of 10.00")
 	part := s.ask("GET /v1/bills/a", "").Payments[0].ID
 	due := func(want int) { w.equal("what is due", s.ask("GET /v1/bills/a", "").Due, want) }
 	w.do("refund --device till %s 1 --discount", part)
