@@ -19,6 +19,7 @@ func (h *history) play() {
 	h.membersOrders()
 	h.invitations()
 	h.pledgesAndMemos(shop)
+	h.provedClaim(shop)
 	h.quotas()
 	h.payments(shop)
 	h.stretches(shop)
@@ -87,6 +88,19 @@ func (h *history) pledgesAndMemos(shop p.AccountID) {
 	h.expect(p.OK, p.Memo{Device: d.Device, Of: d.Device, Number: 1, Body: []byte("rent, milk")}.Sign(h.coop.Ledger, d.Key))
 	h.order(p.OK, p.Action{Kind: p.ReportLost, Account: m.id, Device: d.Device}, m.recovery)
 	h.expect(p.OK, p.Memo{Device: other.Device, Of: d.Device, Number: 2, Body: []byte("milk")}.Sign(h.coop.Ledger, other.Key))
+}
+
+// provedClaim makes good a lost device's sale that the ledger has never seen.
+func (h *history) provedClaim(shop p.AccountID) {
+	m := h.open(100_00, 1)
+	d := m.phones[0]
+	d.pay(shop, 1_00, 1)
+	h.order(p.OK, p.Action{Kind: p.ReportLost, Account: m.id, Device: d.Device}, m.recovery)
+	sale := d.Payment(0, 1)
+	charge := p.Action{Kind: p.ChargePayer, Account: m.id, To: shop, Amount: 1_00, Spend: sale.ID(), Sale: p.ShortHash{1}.For(p.ForStaff), Proof: sale.Proof()}
+	h.order(p.NotOwed, charge)
+	charge.Sale = sale.Entry.ShortHash().For(p.ForStaff)
+	h.order(p.OK, charge)
 }
 
 func (h *history) invitations() {
