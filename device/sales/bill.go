@@ -162,8 +162,6 @@ type Tally struct {
 	Due     protocol.Amount `json:"due"`
 }
 
-func (t Tally) held() protocol.Amount { return t.Paid + t.Pending }
-
 // inParts reports whether the bill was not paid exactly and in one payment.
 func (t Tally) inParts() bool { return t.Asked > 0 && (t.Parts != 1 || t.Paid+t.Pending != t.Asked) }
 
