@@ -16,6 +16,7 @@ The first load was also 18 kB under its limit of 2.5 MB, so nearly any feature w
 | **The whole file first, and pieces of 64 KiB after a break** | as before | Chosen. |
 
 The browser unpacks the whole file as it arrives, so what has arrived can be kept as pieces, and the rest asked for by number. That needs nothing of the host but static files. One hash covers the whole, so a site that changes in the middle costs a new start, and never a wrong program. The page's worker and the service worker share the pieces, so the offline copy asks for nothing again.
+At first every download wrote its pieces. A test of a full disk then failed once, since they took the room that the wallet needed, so they are now written only after a break or after 15 s. A quick download reaches the service worker through the browser's own cache.
 The price is that the first load compiles the program after it has arrived, and no longer while it arrives.
 
 On the line above, the wallet now opens in the third spell, with no button pressed.

@@ -12,6 +12,8 @@
 
 /** So long with no byte is taken for a break. */
 const stallMs = 30_000;
+/** A download that ends within this time is left to the browser's own cache. */
+const quickMs = 15_000;
 /** How many pieces are asked for at once, so that a far line stays busy. More would share a short spell of signal, and none finish. */
 const ahead = 2;
 /** How long to wait after each break in a row that brought no piece. The download then fails. */
@@ -84,32 +86,42 @@ export async function download(site, program, tell = () => {}) {
   const key = (/** @type {number} */ n) => new URL(`pieces/${n}.wasm?${encodeURIComponent(hash)}`, site);
   const whole = new Uint8Array(program.bytes);
   const saving = [];
+  let saved = 0; // pieces
   let have = 0;
-  let kept = 0; // pieces
-  for (let piece; (piece = await shelf?.match(key(kept)).then((found) => found?.arrayBuffer()).catch(() => {})); kept++) {
+  let arrived = 0; // pieces
+  for (let piece; (piece = await shelf?.match(key(arrived)).then((found) => found?.arrayBuffer()).catch(() => {})); arrived++) {
     if (piece.byteLength !== Math.min(pieceBytes, whole.length - have)) break;
     whole.set(new Uint8Array(piece), have);
     have += piece.byteLength;
   }
-  for (let inVain = 0; have < whole.length; have = kept * pieceBytes) {
-    const before = kept;
+  saved = arrived;
+  // Pieces take room that the wallet may need, so none is written while the line is quick and unbroken.
+  let saves = false;
+  const save = () => {
+    for (saves = true; saved < arrived; saved++) saving.push(shelf?.put(key(saved), new Response(whole.subarray(saved * pieceBytes, (saved + 1) * pieceBytes))).catch(() => {}));
+  };
+  const slow = setTimeout(save, quickMs);
+  for (let inVain = 0; have < whole.length; have = arrived * pieceBytes) {
+    const before = arrived;
     try {
-      for await (const bytes of arrivingFrom(site, program, kept)) {
+      for await (const bytes of arrivingFrom(site, program, arrived)) {
         whole.set(bytes.subarray(0, whole.length - have), have);
         tell((have = Math.min(have + bytes.length, whole.length)));
-        for (; kept * pieceBytes < whole.length && have >= Math.min((kept + 1) * pieceBytes, whole.length); kept++) {
-          saving.push(shelf?.put(key(kept), new Response(whole.subarray(kept * pieceBytes, (kept + 1) * pieceBytes))).catch(() => {}));
-        }
+        arrived = have === whole.length ? Math.ceil(have / pieceBytes) : Math.floor(have / pieceBytes);
+        if (saves) save();
       }
       break;
     } catch (error) {
-      if (kept > before) inVain = 0;
+      save();
+      if (arrived > before) inVain = 0;
       if (inVain === restsMs.length) throw error;
       await new Promise((resolve) => setTimeout(resolve, restsMs[inVain++]));
     }
   }
+  clearTimeout(slow);
+  await Promise.all(saving);
   if (btoa(String.fromCharCode(...new Uint8Array(await crypto.subtle.digest("SHA-256", whole)))) !== hash) {
-    await Promise.all(saving).then(() => forgetDownload(site));
+    await forgetDownload(site);
     throw new Error("the program that arrived is not this release's");
   }
   return whole;
