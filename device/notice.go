@@ -25,6 +25,8 @@ const (
 	PaymentRefused NoticeKind = "not_paid"  // one of the device's own payments will not reach its payee
 	ReceiptRefused NoticeKind = "refused"   // a receipt that it kept will not be paid
 	DeviceStopped  NoticeKind = "stopped"   // it pays no more
+	// Overpaid says that the account's devices have together paid Amount more than a bill asked. Spend is one of those payments.
+	Overpaid NoticeKind = "overpaid"
 	// OrderUndone says that an accepted loss has undone an order that shut somebody out of the account. Why is its kind.
 	OrderUndone NoticeKind = "undone"
 	// ListUnreadable says that the table of sales has lost rows from both of its copies, so that receipts, bills, events and
@@ -43,8 +45,9 @@ const (
 func (d *Device) Notices() ([]Notice, error) {
 	return get(d, func() ([]Notice, error) {
 		var refused []Received
+		var overpaid []sales.Overpayment
 		err := d.consult(func(t *sales.Table) {
-			if refused = t.Refusals(); t.UnseenLoss() {
+			if refused, overpaid = t.Refusals(), t.Overpayments(); t.UnseenLoss() {
 				d.damage = max(d.damage, noticed)
 			}
 		})
@@ -54,6 +57,9 @@ func (d *Device) Notices() ([]Notice, error) {
 		})
 		for _, r := range refused {
 			list = append(list, Notice{ReceiptRefused, r.Why, r.Amount, r.Payer(), r.SpendID})
+		}
+		for _, o := range overpaid {
+			list = append(list, Notice{Kind: Overpaid, Amount: o.Amount, Other: o.To, Spend: o.Spend})
 		}
 		if list = append(list, own...); d.damage == noticed {
 			list = append(list, Notice{Kind: ListUnreadable})
@@ -79,15 +85,19 @@ func (d *Device) Seen(notices []Notice) error {
 				d.notify(n)
 			}
 		}
-		if !slices.ContainsFunc(notices, func(n Notice) bool { return n.Kind == ReceiptRefused }) {
+		if !slices.ContainsFunc(notices, func(n Notice) bool { return n.Kind == ReceiptRefused || n.Kind == Overpaid }) {
 			return nil
 		}
 		return d.edit(func(t *sales.Table) {
+			var overpaid []sales.Overpayment
 			for _, n := range notices {
 				if n.Kind == ReceiptRefused {
 					t.Notice(n.Spend, n.Other)
+				} else if n.Kind == Overpaid {
+					overpaid = append(overpaid, sales.Overpayment{To: n.Other, Amount: n.Amount, Spend: n.Spend})
 				}
 			}
+			t.Overpayments(overpaid...)
 		})
 	})
 }

@@ -16,6 +16,7 @@ import (
 // So a device with signal asks it before paying a single request, in any form, and tells it afterwards.
 
 // A payer who may be standing at a counter waits at most askAtCounter for the committee's word, and allAtCounter with the confirmation.
+// A pledge that is slow to be answered adds its own patience.
 const askAtCounter, allAtCounter = time.Second, 1300 * time.Millisecond
 
 // heavyPause is more than a device takes to regain the bytes of one confirmation. It waits so long before each, once it has used half of its budget.
@@ -34,7 +35,7 @@ func (d Draft) patience() time.Duration {
 // Ask asks the committee whether another of the account's devices has paid a single request, or could. It only reads. It brings
 // the draft up to date, and reports whether the committee answered. It gives up at once if no node can be reached.
 func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered bool) {
-	if d.asked = true; !d.Single {
+	if d.committee = c; !d.Single {
 		return false
 	}
 	began := time.Now()
@@ -43,17 +44,18 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 		ctx, cancel = context.WithTimeout(ctx, askAtCounter)
 		defer cancel()
 	}
-	heard, _ := a.Device.LastHeard()
-	account := heard.Account // which must do if there is no time to read it
+	var account *protocol.AccountView
 	d.answered = c.InTurn(ctx, 2*d.patience(), func(ctx context.Context, c *client.Client) (err error) {
-		if d.unsaved, err = a.fetchParts(ctx, c, *d); err == nil {
-			account = cmp.Or(a.accountNow(ctx, c, d.patience()), account)
+		if d.unsaved, d.read, err = a.fetchParts(ctx, c, *d); err == nil {
+			account = a.accountNow(ctx, c, d.patience())
 		}
 		return err
 	}) == nil
-	d.answered, d.waited = a.weigh(d) == nil && d.answered, time.Since(began)
-	self, _ := client.DeviceIn(account, a.Device.Identity().Device)
-	d.tells, d.paced = d.answered && (a.othersPayIn(account) || d.Afar && !self.Heavy), self.Heavy // a link may be paid long after a device has been added
+	d.answered, d.waited = a.weigh(d) == nil && d.answered, d.waited+time.Since(began)
+	heard, _ := a.Device.LastHeard()
+	self, _ := client.DeviceIn(cmp.Or(account, heard.Account), a.Device.Identity().Device)
+	d.paced = self.Heavy // the ledger then takes no pledge, so as to leave room for the device's spends
+	d.pledges = d.answered && !d.paced && (account == nil || a.othersPayIn(account)) && a.Device.Roster().Committee().Rules >= 4
 	return d.answered
 }
 
@@ -93,33 +95,48 @@ func (a Account) accountNow(ctx context.Context, c *client.Client, patience time
 	return view
 }
 
-func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) (unsaved *sales.Page, _ error) {
-	return a.fetchSpends(ctx, c, d.patience(), protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
+// fetchParts also returns a block up to which it has read them all.
+func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) (unsaved *sales.Page, read protocol.Outcome, err error) {
+	if read, err = a.latest(ctx, c, d.patience()); err != nil {
+		return nil, read, err
+	}
+	unsaved, err = a.fetchSpendsTo(ctx, c, read.Height, d.patience(), protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
 		return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
 	})
+	return unsaved, read, err
+}
+
+// latest finds how far to read. A liar can use all of its patience, so the read has time of its own.
+func (a Account) latest(ctx context.Context, c *client.Client, patience time.Duration) (protocol.Outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	latest, err := c.Latest(ctx)
+	return latest, cmp.Or(err, a.Device.Learn(c.Roster()))
 }
 
 // fetchSpends reads what the table lacks of the statement since a time, and keeps the spends that are wanted.
 // It leaves the other lines to the next sync, which must report them. It returns any spends that could not be saved, since a device with a full disk still pays.
 func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) (unsaved *sales.Page, _ error) {
-	first, cancel := context.WithTimeout(ctx, patience) // A liar can use all of this, so the read has time of its own.
-	defer cancel()
-	latest, err := c.Latest(first)
-	if err = cmp.Or(err, a.Device.Learn(c.Roster())); err != nil {
+	latest, err := a.latest(ctx, c, patience)
+	if err != nil {
 		return nil, err
 	}
+	return a.fetchSpendsTo(ctx, c, latest.Height, patience, made, wanted)
+}
+
+func (a Account) fetchSpendsTo(ctx context.Context, c *client.Client, top uint64, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) (unsaved *sales.Page, err error) {
 	known, unread := device.Peek(a.Device, func(t *sales.Table) sales.Statement { return t.Statement })
 	if unread != nil {
 		known = sales.Statement{Epoch: c.Roster().Epoch()}
 	}
-	span := sales.Gap{Top: latest.Height}
+	span := sales.Gap{Top: top}
 	if made == 0 { // Another program made the reference. It has no date, and is not worth the whole history.
 		made = known.Floor.At + 1
 	}
 	if known.HasSince(made) {
 		span.Since = known.Top
 	}
-	ctx, cancel = client.Patiently(ctx, patience)
+	ctx, cancel := client.Patiently(ctx, patience)
 	defer cancel()
 	for more := true; more; {
 		var page sales.Page
@@ -137,15 +154,10 @@ func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience tim
 	return unsaved, nil
 }
 
-// Tell has the payment of a single request confirmed, if Ask found that another device could pay that too. It fails as HandOver does.
-// Only a link's payer also waits for a refill.
+// Tell has the payment of a single request confirmed, even on an account with one device, since another may be added.
+// It fails as HandOver does. Only a link's payer also waits for a refill.
 func (a Account) Tell(ctx context.Context, c *client.Client, d Draft, paid *Paid) error {
-	if !d.asked { // An earlier program made the payment, so it asks only to learn of other devices.
-		if d.tells = d.Afar || d.Single && a.hasOtherPayers(); !d.tells {
-			a.Ask(ctx, c, &d)
-		}
-	}
-	if !d.tells {
+	if !d.Single {
 		return nil
 	}
 	within, limit := client.Patiently, d.patience()

@@ -57,17 +57,6 @@ func TestADeviceThatHasSyncedShowsAPayeesCorrectedName(t *testing.T) {
 	}
 }
 
-func TestADeviceThatIsAddedAfterARequestWasPaidDoesNotPayItAgain(t *testing.T) {
-	if knownbug.Shown(t, 419, "the request was paid twice") {
-		return
-	}
-	w := newWorld(t)
-	require.Empty(t, w.plays("open shop 100.00 till", "open ana 100.00 phone", "till pays ana 50.00", "till syncs", "till requests 9.00 as q", "phone pays q online"))
-	if w.plays("add tablet to ana", "tablet syncs", "tablet pays q online") == "" {
-		t.Error("the request was paid twice")
-	}
-}
-
 func TestABillThatTheSecondReleasesTableHasLostIsNoticed(t *testing.T) {
 	if knownbug.Shown(t, 2664, "is gone, with no notice") {
 		return

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -24,14 +25,20 @@ type Draft struct {
 	// NoteCut says that the request has a longer note than its payment has room for. The member must be told.
 	NoteCut bool
 	Afar    bool // it came as a Link
-	// Patience, if set, is how long Ask and Tell wait for each answer. Otherwise only a link's payer waits much over a second in all.
+	// Patience, if set, is how long the payer waits for each answer. Otherwise only a link's payer waits much over a second in all.
 	Patience time.Duration
 
-	asked, answered bool          // Ask has been called, and has had the committee's word
-	tells, paced    bool          // by that word, the payment is to be confirmed before it is called paid, and only after heavyPause
-	unheard         bool          // see Unheard
-	waited          time.Duration // in Ask
-	unsaved         *sales.Page   // what Ask found for Bill.Unsaved, which must last even if a caller replaces the Bill
+	// Anyway pays even if another device has pledged to pay the request, and has not been heard from since.
+	Anyway bool
+
+	committee *client.Client   // that Ask was given
+	answered  bool             // Ask has had the committee's word,
+	read      protocol.Outcome // as of this block
+	pledges   bool             // by that word, the payment needs a pledge
+	paced     bool             // and is to be confirmed only after heavyPause
+	unheard   bool             // see Unheard
+	waited    time.Duration    // in Ask, and for the pledge
+	unsaved   *sales.Page      // what Ask found for Bill.Unsaved, which must last even if a caller replaces the Bill
 }
 
 // Read drafts the payment that a payto URI or a Link asks for. That of a standing request has its note and till as the reference. It needs no network.
@@ -91,8 +98,8 @@ type Paid struct {
 }
 
 // Pay makes a payment once under a name. The same name and draft give the same answer again, and another draft fails with device.NameUsed.
-// With a client it first fetches any credit that the device lacks, as Client.Pay does. With nil it never touches the network.
-// With a client it also calls Ask, unless the caller has, and then Tell.
+// With a client it first fetches any credit that the device lacks, as Client.Pay does. It also calls Ask, unless the caller has.
+// If the committee has answered that, Pay makes any pledge that is needed, and calls Tell. Otherwise, with nil, it never touches the network.
 func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d Draft) (paid Paid, err error) {
 	if d.Name = name; name.Text == "" {
 		return paid, protocol.Errorf(protocol.Malformed, "a payment needs a name")
@@ -100,13 +107,21 @@ func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d 
 	if d.Single && d.Note != "" {
 		_ = a.edit(func(t *sales.Table) { t.Ask(d.To, d.Ref, 0, d.Note) }) // no payment fails for want of its note
 	}
-	if c != nil && !d.asked {
+	if c != nil && d.committee == nil {
 		a.Ask(ctx, c, &d)
 	}
-	if d.Unsaved = d.unsaved; c == nil {
-		paid.Paid, err = a.Device.Pay(d.Bill)
+	wanted, p := cmp.Or(d.Wanted, ctx), pledger{Account: a, draft: &d} // ctx may limit only the fetch
+	save := func() (err error) {
+		paid.Paid, err = p.save(wanted)
+		return err
+	}
+	if c == nil {
+		err = save()
 	} else {
-		paid.Paid, paid.Fetched, err = c.Pay(ctx, a.Device, d.Bill)
+		paid.Fetched, err = c.WithCredit(ctx, wanted, a.Device, d.Amount, save)
+	}
+	if err != nil || !paid.Repeated.IsZero() {
+		p.withdraw(wanted)
 	}
 	if err != nil {
 		return paid, err
@@ -114,8 +129,8 @@ func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d 
 	if d.Refund != (protocol.SpendID{}) {
 		_ = a.edit(func(t *sales.Table) { t.NoteRefund(d.Refund) }) // or else the bill has its event at the next sync
 	}
-	if paid.ID = fmt.Sprintf("%d:%d", a.Device.Identity().Device, paid.Seq); c != nil {
-		err = a.Tell(ctx, c, d, &paid)
+	if paid.ID = fmt.Sprintf("%d:%d", a.Device.Identity().Device, paid.Seq); d.answered {
+		err = a.Tell(wanted, d.committee, d, &paid)
 	}
 	return paid, err
 }

@@ -80,6 +80,8 @@ func (n notices) print(w io.Writer) {
 			fmt.Fprintf(w, "Stopped: %v.\n", device.Status{Stopped: n.Why, Dropped: dropped && n.Why == device.Stranded}.Stop())
 		case device.OrderUndone:
 			fmt.Fprintf(w, "Warning: the committee has lost records, and %s.\n", whatIsUndone[protocol.ActionKind(n.Why)])
+		case device.Overpaid:
+			fmt.Fprintf(w, "Paid too much: the account has paid %s more than a bill of %s asked, with payment %d:%d. Ask them to refund that.\n", n.Amount, n.Other, n.Spend.Device, n.Spend.Seq)
 		case device.ListUnreadable:
 			fmt.Fprintln(w, "Warning: this device's files `sales.db` and `sales.twin` were both missing, out of date or damaged. It may have lost receipts that had not settled, bills, their notes, "+
 				"events and webhooks that were not delivered. Its balance, its own payments and its standing orders are not affected. Check the disk. A sync fetches the statement again.")
@@ -111,8 +113,8 @@ func noticesCommand() *cobra.Command {
 		Use:   "notices --device DIR",
 		Short: "Show this device's bad news, and forget it",
 		Long: `Show this device's bad news, and forget it: payments that came back, receipts that
-were refused, credit that it gave back, and why it has stopped. It first checks
-both copies of the device's table of sales for damage.
+were refused, bills that were paid twice, credit that it gave back, and why it has
+stopped. It first checks both copies of the device's table of sales for damage.
 
 Every command on the device repeats them until they have been shown here or at a terminal.`,
 		Args: cobra.NoArgs,

@@ -26,9 +26,9 @@ func payCommand() *cobra.Command {
 		Short: "Pay from this device's grant, and show the receipt",
 		Long: `Pay from this device's grant, and show the receipt. It uses the network only with
 --name, with --fetch if the payment does not fit, or for a request that is to be paid
-once: if there is signal, it asks whether that is paid already, and has the payment
-confirmed at once if another device could pay it too. It spends about a second on that
-at most, unless the request is a link, or you give --timeout without --fetch or --name.
+once: if there is signal, it makes sure that no other device pays that too, and has
+the payment confirmed at once. It spends about two seconds on that at most,
+unless the request is a link, or you give --timeout without --fetch or --name.
 
 The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.
@@ -52,6 +52,8 @@ ref. It pays them all or none, and only once under its --id.`,
 	// --part lets several devices share a bill that none can pay alone. It is off so that no bill is underpaid by mistake. Turn it
 	// on when the grant is too small and there is no signal. Its gain was not measured (journal/fewer-cases.md, "Parts").
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
+	// --anyway is for a request that is held by a device which cannot sync. It is off because that device may have paid (journal/paying-once.md).
+	anyway := cmd.Flags().Bool("anyway", false, "pay a request even if another of the account's devices has begun to")
 	cmd.Flags().String("name", "", "pay only if the committee says that the account has this `NAME`; it needs signal")
 	payer := payFlags(cmd)
 	file := cmd.Flags().String("batch", "", "pay each row of this CSV `FILE`")
@@ -81,6 +83,7 @@ ref. It pays them all or none, and only once under its --id.`,
 			}
 			payer.ask(d)
 			bill = payer.request
+			bill.Anyway = *anyway
 			if bill.Amount, err = amountToPay(bill, args, *part); err != nil {
 				return bill, err
 			}
@@ -251,8 +254,8 @@ func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Dr
 		}
 		return saved.Fetched, err
 	})
-	if err == nil && p.answered && !p.fetch { // Pay had no client with which to do this
-		err = p.tell(d, &saved.Paid)
+	if code := protocol.CodeOf(err); code == protocol.Pledged || code == protocol.Unavailable && saved.ID == "" && bill.Afar {
+		err = cli.Errorf(code, "%v; if you are sure that no other device has paid, add --anyway", err)
 	}
 	if err != nil && saved.ID != "" {
 		err = verdict{err}
@@ -332,7 +335,7 @@ type receipt struct {
 func receiptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "receipt --device DIR SEQ",
-		Short: "Show the receipt of an unconfirmed payment again",
+		Short: "Show the receipt of a payment made since the last sync",
 		Args:  cobra.ExactArgs(1),
 	}
 	show := qrFlags(cmd)

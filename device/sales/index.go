@@ -17,6 +17,7 @@ const (
 	theOverdue    = 'C' // what the last events said of standing orders
 	theUnseenLoss = 'D'
 	theWithheld   = 'E' // the facts of events that wait for the rest of their bills
+	theOverpaid   = 'P' // by payee and FirstRef, until the member has been told
 	theWitness    = 'W'
 	theIssued     = 'd' // by FirstRef
 	theEvents     = 'e' // by Place

@@ -39,7 +39,7 @@ func (t *Table) adopt(remains ordered.Reader, readHead func(*head, *codec.Codec)
 	t.Lose(seen)
 
 	t.copyRequests(remains)
-	t.copyRows(remains, theHandIns, theRivals, theMemos, theForgotten, theNames)
+	t.copyRows(remains, theHandIns, theRivals, theMemos, theForgotten, theNames, theOverpaid)
 	for key := range remains.Descend(ofKind(theHandIns)) {
 		t.last, _ = firstNumber(key)
 		break

@@ -280,6 +280,7 @@ func (t *Table) merge(line *Sale) (added bool) {
 	if s == nil {
 		t.add(line)
 		t.noteRecouped(line)
+		t.noteOverpaid(line)
 		return true
 	}
 	t.change(s, func() {

@@ -3,6 +3,7 @@ package wallet
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,4 +76,25 @@ func TestATillForStaffThatOpensALinkSaysThatItOnlyTakesPayments(t *testing.T) {
 	fixture.Must(till.Join(t.Context(), joining))
 	till.sync()
 	require.Equal(t, protocol.ReceiveOnly, protocol.CodeOf(errOf(till.ReadRequest(t.Context(), Scanned{n.member().linkFor("9").Text}))))
+}
+
+func TestAWalletOnASlowLinkStillPaysALinkOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newTown(t)
+		ada, spare := n.household()
+		link := n.member().linkFor("9")
+		for _, p := range []*phone{ada, spare} {
+			p.use(func(deliver func()) error {
+				time.Sleep(2500 * time.Millisecond)
+				deliver()
+				return nil
+			})
+		}
+		draft := ada.scan(link)
+		require.False(t, draft.Unheard)
+		paid := fixture.Must(ada.Pay(t.Context(), draft))
+		require.Equal(t, paid.Seq, fixture.Must(ada.device.Status()).Confirmed)
+		require.Equal(t, protocol.Amount(9_00), spare.scan(link).Earlier)
+		time.Sleep(time.Minute) // for the calls that lost a race
+	})
 }

@@ -153,11 +153,15 @@ func (p *phone) scan(r *Request) Draft {
 	return fixture.Must(p.ReadRequest(p.t.Context(), Scanned{r.Text}))
 }
 
-// pay returns the receipt. An amount of 0 accepts the default.
+// pay returns the receipt. An amount of 0 accepts the default. As at a stall, there is no signal unless it must fetch credit.
 func (p *phone) pay(r *Request, amount protocol.Amount) string {
 	draft := p.scan(r)
 	if amount > 0 {
 		draft.Amount = amount
+	}
+	if !draft.Link && draft.Amount <= fixture.Must(p.device.Status()).Remaining {
+		defer p.link.Store(p.link.Load())
+		p.use(noSignal)
 	}
 	id := fixture.Must(p.Pay(p.t.Context(), draft)).ID
 	return fixture.Must(p.Receipt(p.t.Context(), Made{fixture.Must(p.Payment(p.t.Context(), Lookup{id})).Receipt}))

@@ -116,6 +116,7 @@ function confirm(draft, signal) {
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
       withNameCheck(payee(draft), draft.account, draft.form?.entered.expected),
       draft.unheard && notice("warn", t.bills.unheard(dated(draft.made))),
+      draft.anyway && h("div", { role: "alert" }, notice("warn", t.pay.beingPaid)),
       draft.repeats && repeatQuestion(draft),
       draft.earlier > 0 && notice("info", t.pay.earlier(money(draft.earlier))),
       draft.most > draft.amount && notice("info", draft.reference ? t.pay.rest(money(draft.most - draft.amount)) : t.pay.ownCount(money(draft.most))),
@@ -134,7 +135,7 @@ const repeatQuestion = ({ amount, repeats }) => [
   link(`payment/${repeats.id}`, ".primary", t.pay.seeThat),
 ];
 
-function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(money(draft.amount)), style = draft.repeats ? "" : undefined) {
+function payButton(draft, label = (draft.repeats ? t.pay.again : draft.anyway ? t.pay.anyway : t.pay.confirm)(money(draft.amount)), style = draft.repeats || draft.anyway ? "" : undefined) {
   const progress = h("div", { role: "status" });
   const attempt = crypto.randomUUID();
   const submit = async () => {
@@ -153,6 +154,7 @@ function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(
       if (!progress.isConnected) return; // it was called off
       if (error.code === "seems_repeated") return present(confirm, { ...draft, repeats: await call("repeats", draft) });
       if (draft.request && ["ask_again", "already_paid"].includes(error.code)) return read(draft.request).then((now) => progress.isConnected && offer(now));
+      if (draft.request && ["pledged", "unavailable"].includes(error.code)) return present(confirm, { ...draft, anyway: true });
       if (!["over_grant", "grant_expired"].includes(error.code)) throw error;
       present(confirm, { ...draft, tried: true }); // the rest could not be fetched
     } finally {
