@@ -2,6 +2,7 @@ package device
 
 import (
 	"cmp"
+	"fmt"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -96,7 +97,8 @@ func (d *Device) PaidAs(name Name) (paid Paid, found bool, err error) {
 func (d *Device) Release(name Name) error {
 	return d.do(func() error {
 		hash := name.hash()
-		if d.answers[hash] != nil {
+		if a := d.answers[hash]; a != nil {
+			d.keepReceipt(*a)
 			d.noteAnswer(&answer{answerHeader: answerHeader{Name: hash}})
 		}
 		if a, err := d.namedExactly(name); a == nil && err != errNameTaken {
@@ -106,6 +108,13 @@ func (d *Device) Release(name Name) error {
 			t.KeepMemo(hash[:], []byte{0}) // which says that it is free
 		})
 	})
+}
+
+// keepReceipt has LastReceipt go on giving that of a request's payment. It is confirmed at once, and so cannot be made again, but its till may have no signal.
+func (d *Device) keepReceipt(a answer) {
+	if e := d.log.entry(a.Seq); e != nil && a.Seq <= d.Confirmed && sales.NamesTill(e.Ref) {
+		d.keepAnswer(Name{Text: fmt.Sprint("receipt ", a.Seq%newestNames), Brief: true}, &a)
+	}
 }
 
 // named returns nil if no payment has a name.

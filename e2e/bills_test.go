@@ -4,6 +4,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -136,4 +137,26 @@ func TestAReceiptIsHeldAgainstABillsLinkOrItsPicture(t *testing.T) {
 	link := regexp.MustCompile(`https://\S+`).FindString(w.text("request --device till 9 --link --picture bill.png --wallet https://wallet.example/"))
 	w.says(w.text("receive --device till --request %s %s", link, w.do("pay --device phone %s 4 --part", link).Receipt), "Paid so far: 4.00 of 9.00")
 	w.says(w.text("receive --device till --request bill.png %s", w.do("pay --device phone %s 5 --part", link).Receipt), "Paid so far: 9.00 of 9.00")
+}
+
+func TestTwoDevicesThatPayAtOncePayOnceAndOneWithNoSignalIsTold(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100", "phone", "laptop")
+	w.member("shop", "0", "till")
+	request := w.do("request --device till 9").Request
+	var refusals [2]string
+	var atOnce sync.WaitGroup
+	for i, payer := range []string{"phone", "laptop"} {
+		atOnce.Go(func() { refusals[i] = w.try("pay --device %s %s --timeout 1m", payer, request).Error })
+	}
+	atOnce.Wait()
+	w.equal("the refusals", refusals[0]+refusals[1], "already_paid")
+	w.equal("the shop's balance", w.balance("shop").Balance, 9_00)
+
+	request = w.do("request --device till 2").Request
+	w.do("pay --device phone %s --timeout 1m", request)
+	w.do("pay --device laptop %s"+noSignal, request)
+	w.do("sync --device laptop")
+	w.says(w.text("notices --device laptop"), "has paid 2.00 more than a bill")
+	w.says(w.text("notices --device laptop"), "no bad news")
 }

@@ -247,7 +247,7 @@ func TestWebhooksAreSentUntilTheyAreTakenAndInOrder(t *testing.T) {
 	const both = "bill.accepted bill.confirmed"
 	for _, id := range []string{"a", "b"} {
 		bill := s.ask("POST /v1/bills", `{"id": %q, "amount": 100}`, id)
-		s.ask("POST /v1/receipts", `{"receipt": %q}`, w.do("pay --device phone %s", bill.Request).Receipt)
+		s.ask("POST /v1/receipts", `{"receipt": %q}`, w.do("pay --device phone %s"+noSignal, bill.Request).Receipt)
 	}
 	w.eventually("the other bill's events, and a second try", func() bool { return h.of("b") == both && h.refused.Load() > 1 })
 	late := s.ask("POST /v1/bills", `{"id": "c", "amount": 100}`)
@@ -319,7 +319,7 @@ func TestLong_AServiceThatIsKilledAgainAndAgainLosesNothingAndPaysNobodyTwice(t 
 			defer busy.Add(-1)
 			for i := range each {
 				id := fmt.Sprint(c*each + i)
-				receipt := w.try("pay --device %s %s", phone, insist("POST /v1/bills", `{"id": %q, "amount": 300}`, id).Request).Receipt
+				receipt := w.try("pay --device %s %s"+noSignal, phone, insist("POST /v1/bills", `{"id": %q, "amount": 300}`, id).Request).Receipt
 				if i%3 == 0 {
 					w.try("sync --device %s", phone)
 				}
@@ -380,8 +380,8 @@ func TestTheExampleShopPacksWhatIsPaid(t *testing.T) {
 		link := html.UnescapeString(regexp.MustCompile(`href="(http[^"]*)"`).FindStringSubmatch(page)[1])
 		if hasSignal {
 			w.do("pay --device phone %s", link)
-		} else { // a plain request is paid with no network
-			paid := w.do("pay --device phone %s", s.ask("GET /v1/bills/"+path.Base(order), "").Request)
+		} else {
+			paid := w.do("pay --device phone %s"+noSignal, s.ask("GET /v1/bills/"+path.Base(order), "").Request)
 			open(http.PostForm(order, url.Values{"receipt": {paid.Receipt}}))
 		}
 		w.eventually("the slip", func() bool { text, _ := os.ReadFile(w.path(slip)); return strings.Contains(string(text), item) })

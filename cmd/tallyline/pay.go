@@ -335,7 +335,7 @@ type receipt struct {
 func receiptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "receipt --device DIR SEQ",
-		Short: "Show the receipt of a payment made since the last sync",
+		Short: "Show the receipt of an unconfirmed payment, or of the last request paid",
 		Args:  cobra.ExactArgs(1),
 	}
 	show := qrFlags(cmd)
@@ -345,7 +345,9 @@ func receiptCommand() *cobra.Command {
 			return nil, cli.Usagef("%q is not an entry's number; `tallyline payments` lists them", args[0])
 		}
 		text, err := d.Receipt(seq)
-		if err != nil {
+		if kept := d.LastReceipt(seq); kept != "" && protocol.CodeOf(err) == protocol.AlreadyConfirmed {
+			text = kept
+		} else if err != nil {
 			return nil, err
 		}
 		drawn, err := show.draw(text)
