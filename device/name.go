@@ -2,8 +2,8 @@ package device
 
 import (
 	"cmp"
-	"fmt"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
