@@ -145,6 +145,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The stewards' inbox](inbox.md) | The ledger gathers signatures and notes results, but an order is still submitted as before. |
 | [Reports](reports.md) | A report scans the accounts, 25,000 at a time. There is no index for each sync to update. |
 | [Changing what answers say](truthful-screens.md) | Work it out from what is told, else ask a new question, and change an answer only under new rules. |
+| [Paying a request once](paying-once.md) | A payer with signal pledges a request at the ledger, and always hands its payment over. |
+| [One way to the committee](one-way-to-the-committee.md) | Whatever a device asks for, it then does what a sync would with the answers. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [The review of the table of sales](review-of-the-table-of-sales.md) | What a second reader found in the migration, the names of payments and damaged files. |
