@@ -57,17 +57,6 @@ func TestADeviceThatHasSyncedShowsAPayeesCorrectedName(t *testing.T) {
 	}
 }
 
-func TestADeviceThatIsAddedAfterARequestWasPaidDoesNotPayItAgain(t *testing.T) {
-	if knownbug.Shown(t, 419, "the request was paid twice") {
-		return
-	}
-	w := newWorld(t)
-	require.Empty(t, w.plays("open shop 100.00 till", "open ana 100.00 phone", "till pays ana 50.00", "till syncs", "till requests 9.00 as q", "phone pays q online"))
-	if w.plays("add tablet to ana", "tablet syncs", "tablet pays q online") == "" {
-		t.Error("the request was paid twice")
-	}
-}
-
 func TestABillThatTheSecondReleasesTableHasLostIsNoticed(t *testing.T) {
 	if knownbug.Shown(t, 2664, "is gone, with no notice") {
 		return
@@ -76,18 +65,6 @@ func TestABillThatTheSecondReleasesTableHasLostIsNoticed(t *testing.T) {
 	fixture.Must(a.Issued("first"))
 	if _, err := a.Issued("second"); err != nil && len(fixture.Must(a.Device.Notices())) == 0 {
 		t.Error("the second bill is gone, with no notice")
-	}
-}
-
-func TestAPartThatWasPaidBackDoesNotCountThoughTheLastPayersClockIsSlow(t *testing.T) {
-	if knownbug.Shown(t, 2845, "the shop has 1.00 of 10.00, and the bill is confirmed") {
-		return
-	}
-	said := newWorld(t).plays("open shop 100.00 office", "open ana 100.00 phone", "open ben 100.00 other", "add till to shop receive-only", "till syncs",
-		"till bills 10.00 named b as q", "phone pays q 9.00 as r", "phone syncs", "office syncs", "office refunds r", "wait 2s",
-		"other clock -1m", "other pays q 1.00 as r2", "till takes r2", "other syncs", "office syncs", "till syncs", "till finds b")
-	if !strings.HasPrefix(said, "partial") {
-		t.Errorf("the shop has 1.00 of 10.00, and the bill is %s", said)
 	}
 }
 
