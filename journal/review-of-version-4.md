@@ -4,7 +4,7 @@ A model that wrote none of it tried to break the changes to imports, tables, res
 
 ## What it found
 
-All six are fixed, and each has a test that failed first. All but 3205 were new since release 3.
+Each of the six was shown before it was fixed, and has a test. All but 3205 were new since release 3.
 
 | Bug | What happened |
 |---|---|
