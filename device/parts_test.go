@@ -178,7 +178,7 @@ func TestATillDoubtsAReceiptThatItsHistoryHasHadForAWhile(t *testing.T) {
 	s.phone.sync()
 	unsynced := s.phone.pay(s.shop, 4)
 	s.shop.statement()
-	s.shop.expectReceive(fresh.Receipt, protocol.OK) // both have signal, and the payer was quicker
+	require.Equal(t, Confirmed, fixture.Must(s.shop.Receive(fresh.Receipt)).Progress) // both have signal, and the payer was quicker
 	s.phone.committee.Pass(ShowWithin.Std() + time.Second)
 	s.shop.expectPending(stale.Receipt, WrongTill)
 	s.shop.expectPending(own.Receipt, WrongTill) // the stallholder may have gone by the statement

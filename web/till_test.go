@@ -196,21 +196,21 @@ func TestLong_ThePadsTakingsAreTodays(t *testing.T) {
 	stall.phone.AtMidday()
 	require.Contains(t, []string{"12", "13"}, stall.Eval(`() => new Date().getHours()`))
 	const syncNow = `async () => { await (await import("/wallet/sync.js")).sync({ read: true }) }`
-	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 26_50}))
+	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 26_50, Ref: "@till1"}))
 	c.Sync(tom)
 	stall.Eval(syncNow)
 	stall.Press("Get paid")
 	stall.See("26.50")
 
-	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10_00}))
+	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10_00, Ref: "@till1"}))
 	c.Sync(tom)
 	stall.Eval(syncNow)
 	stall.See("36.50")
+	stall.phone.SetOnline(false) // so that no sync draws it again
 	stall.Eval(`() => {
 		const Then = Date, later = () => Then.now() + 24 * 60 * 60 * 1000;
 		window.Date = class extends Then { constructor(ms = later()) { super(ms); } static now() { return later(); } };
 	}`)
-	stall.Eval(syncNow)
 	stall.Until("the next morning's takings", `() => document.querySelector(".today .figure").innerText === "0.00"`)
 }
 

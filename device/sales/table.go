@@ -81,6 +81,7 @@ type head struct {
 	Reach
 	// The indexes and totals follow from this standpoint, and from Statement.Epoch.
 	dropped, atHome bool
+	recounted       bool // see recount
 
 	last     uint64 // the highest Key.Number
 	rows     int
@@ -109,7 +110,7 @@ func (h *head) walk(c *codec.Codec) {
 	}
 	c.Fixed(h.owner[:])
 	codec.Number(c, &h.Epoch)
-	c.Flags(&h.dropped, &h.atHome, &h.HasTaken, &h.HasSold)
+	c.Flags(&h.dropped, &h.atHome, &h.HasTaken, &h.HasSold, &h.recounted)
 	h.Reach.Walk(c)
 	codec.Signed(c, &h.lostVersion, &h.last)
 	codec.Signed(c, &h.rows, &h.Waiting)
@@ -123,8 +124,9 @@ func (h *head) walk(c *codec.Codec) {
 // Open begins work on the table in a store. The caller must Close it before the transaction ends.
 func Open(store ordered.Writer, c Context) *Table {
 	t := &Table{Context: c, store: store, head: head{owner: c.Owner, Statement: Statement{Epoch: c.Roster.Epoch()}, dropped: c.Dropped, atHome: c.AtHome}}
-	old := isVersion2(store.Get([]byte{theHead}))
-	if old {
+	stored := store.Get([]byte{theHead})
+	old := isVersion2(stored)
+	if t.recounted = stored == nil; old {
 		t.read([]byte{theHead}, t.head.readVersion2)
 	} else {
 		t.read([]byte{theHead}, t.head.walk)
@@ -152,6 +154,9 @@ func Open(store ordered.Writer, c Context) *Table {
 	t.Epoch, t.dropped, t.atHome = c.Roster.Epoch(), c.Dropped, c.AtHome
 	if old {
 		t.rereadMadeGood()
+	}
+	if !t.recounted {
+		t.recount()
 	}
 	return t
 }

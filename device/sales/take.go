@@ -109,6 +109,8 @@ func (t *Table) Take(c Checked, at *Counter) (Taken, error) {
 	k := Taken{Received: t.received(s), ID: s.ID(), Ticket: Ticket{s.SpendID, s.Receipt.Signer}, Old: old, Own: s.From == s.To}
 	if k.Again, k.NeedsPayer = again, needsPayer; k.Why != protocol.OK {
 		k.Progress = Pending
+	} else if t.judge(s).Progress == Confirmed { // the statement came before the receipt
+		k.Progress = Confirmed
 	}
 	k.OtherTill = s.Receipt.Found&(OtherTill|OldPayment) == OtherTill && !NamesTill(s.Ref)
 	if at != nil {
@@ -288,8 +290,8 @@ func (t *Table) keep(s *Sale, h handIn, others []*Sale, untold bool) {
 // date gives a sale the till's date, so that a day's takings are that day's. Its payer's stands if it says the same.
 func (t *Table) date(s *Sale) {
 	s.Date, s.Marks = s.Time, s.Marks|Dated
-	if off := protocol.Period(int64(t.Wall) - s.Time*1000); max(off, -off) > ShowWithin {
-		s.Date = dateOf(t.Wall - 999)
+	if off, now := protocol.Period(int64(t.Wall)-s.Time*1000), dateOf(t.Wall-999); max(off, -off) > ShowWithin || s.Time/quarter != now/quarter {
+		s.Date = now
 	}
 }
 

@@ -1,6 +1,7 @@
 package sales
 
 import (
+	"ferrowmere.coop/tallyline/device/ordered"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -29,15 +30,36 @@ func (k *Takings) add(o Takings, sign int) {
 }
 
 // isTrade reports whether a row is a sale, a refund of one, or what the cooperative has paid or taken back for one.
-func (t *Table) isTrade(s *Sale) bool {
+func (t *Table) isTrade(s *Sale) bool { return t.mayBeTrade(s) && !t.refundsNoSale(s) }
+
+// isSale reports whether a payment in answers a request, or was shown at this till. Any other may be wages.
+func isSale(s *Sale) bool { return protocol.AskedBy(s.Ref) != 0 || s.Has(Shown) }
+
+// refundsNoSale reports whether a row pays back a payment that is known to be no sale.
+func (t *Table) refundsNoSale(s *Sale) (known bool) {
+	if !s.isRefund() {
+		return false
+	}
+	for original := range t.under(spendKey(byNumber, s.Refund)...) {
+		if original.Kind == protocol.MovedBySpend && original.From == s.To {
+			if known = true; isSale(original) {
+				return false
+			}
+		}
+	}
+	return known
+}
+
+// mayBeTrade is as much of isTrade as one row shows, and so is what the stored totals go by.
+func (t *Table) mayBeTrade(s *Sale) bool {
 	in := s.To == t.Account
-	sale := s.Kind == protocol.MovedBySpend && in != s.isRefund()
+	sale := s.Kind == protocol.MovedBySpend && in != s.isRefund() && (!in || isSale(s))
 	return s.From != s.To && (sale || s.Kind == protocol.MovedByMakingGood && in || s.Kind == protocol.MovedByRecouping && !in)
 }
 
 func (t *Table) takingsOf(s *Sale, v Verdict) Takings {
 	switch {
-	case v.Hidden || v.Progress == Refused || !t.isTrade(s):
+	case v.Hidden || v.Progress == Refused || !t.mayBeTrade(s):
 		return Takings{}
 	case s.To != t.Account:
 		return Takings{Refunded: s.Amount}
@@ -62,6 +84,19 @@ func (t *Table) countTakings(s *Sale, v Verdict, sign int) {
 	}
 }
 
+// recount makes the totals afresh, for a table whose totals have every payment in as a sale.
+func (t *Table) recount() {
+	for key := range t.store.Ascend(ordered.Prefix([]byte{theTotals})) {
+		t.store.Delete(key)
+	}
+	for s := range t.all() {
+		if !s.Has(Unseen) {
+			t.countTakings(s, t.judge(s), +1)
+		}
+	}
+	t.recounted = true
+}
+
 // Takings adds up the span from one time to just before another.
 func (t *Table) Takings(from, to protocol.Time) (sum Takings) {
 	start, end := dateOf(from), dateOf(to)
@@ -79,8 +114,15 @@ func (t *Table) Takings(from, to protocol.Time) (sum Takings) {
 		}
 	}
 	for s := range t.unlisted("", func(e *protocol.Entry) bool { return e.Refund != protocol.SpendID{} }) {
-		if within(s) {
+		if within(s) && t.isTrade(s) {
 			sum.add(t.takingsOf(s, t.judge(s)), +1)
+		}
+	}
+	for key := range t.store.Ascend(ordered.Prefix([]byte{byOriginal})) {
+		if date := keyAt(key).Date; start <= date && date < end {
+			if s := t.indexed(key); t.refundsNoSale(s) {
+				sum.add(t.takingsOf(s, t.judge(s)), -1)
+			}
 		}
 	}
 	bills := map[string]bool{}

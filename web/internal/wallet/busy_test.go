@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/ordered"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
 )
@@ -17,7 +18,7 @@ import (
 // payOften makes small payments to a stall, with no signal.
 func (p *phone) payOften(stall *phone, times int) {
 	for range times {
-		fixture.Must(p.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1}))
+		fixture.Must(p.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1, Ref: sales.WithTill("", stall.device.Identity().Device)}))
 	}
 }
 

@@ -61,7 +61,7 @@ func newMarket(t *testing.T) *market {
 func (m *market) sell(count int) {
 	for range count {
 		m.sales++
-		fixture.Must(m.customer.Spend(device.Bill{To: m.stall.account(), Amount: protocol.Amount(m.sales)}))
+		fixture.Must(m.customer.Spend(device.Bill{To: m.stall.account(), Amount: protocol.Amount(m.sales), Ref: sales.WithTill("", m.stall.device.Identity().Device)}))
 	}
 	fixture.Must(client.New(m.committee.Founding, clienttest.Nodes{Committee: m.committee}, client.Options{}).Sync(m.t.Context(), m.customer, 0))
 }
