@@ -43,7 +43,7 @@ func (d *Device) EditStanding(id string, edit func(*sales.Table, *sales.Standing
 		}
 		var encoded []byte
 		if s.ID != "" {
-			encoded = codec.Append(nil, s.Walk)
+			encoded = codec.Append(nil, s.WalkKept)
 		}
 		if !bytes.Equal(encoded, d.orders[id]) {
 			d.putOrder(id, encoded)
@@ -58,14 +58,16 @@ func (s *state) order(t *sales.Table, id string) (order sales.Standing) {
 	if s.orders[id] == nil {
 		return order
 	}
-	_ = codec.Decode(s.orders[id], order.Walk) // readOrder has checked it
+	_ = codec.Decode(s.orders[id], order.WalkKept) // readOrder has checked it
 	order.Tries = slices.DeleteFunc(order.Tries, func(try sales.Try) bool { return s.stands(try.Seq) })
 	for i, try := range order.Tries {
 		if s.progress(try.Seq) == Refused {
 			order.Tries[i].Refusal = s.whyRefused(try.Seq)
 		}
 	}
-	t.Derive(&order)
+	if t.Derive(&order); s.Life&lost != 0 {
+		order.Why, order.Next, order.Due, order.From = protocol.Lost, "", 0, 0
+	}
 	return order
 }
 
@@ -96,7 +98,7 @@ func (s *state) putOrder(id string, encoded []byte) {
 func (s *state) readOrder(c *codec.Codec) {
 	id, encoded := string(readBlob(c)), readBlob(c)
 	if s.putOrder(id, encoded); len(encoded) > 0 {
-		c.Fail(codec.Decode(encoded, new(sales.Standing).Walk))
+		c.Fail(codec.Decode(encoded, new(sales.Standing).WalkKept))
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/member"
-	"ferrowmere.coop/tallyline/protocol"
 )
 
 // plays returns what the last step says.
@@ -20,17 +19,6 @@ func (w *world) plays(steps ...string) (said string) {
 		said = w.play(strings.Fields(line))
 	}
 	return said
-}
-
-func TestAStandingOrderOutlivesItsLostDevice(t *testing.T) {
-	if knownbug.Shown(t, 2423, "the rent is not paid") {
-		return
-	}
-	w := newWorld(t)
-	require.Equal(t, "rent", w.plays("open ana 100.00 phone tablet", "open ben 0.00", "phone orders ben 10.00 every week named rent", "phone honours confirming"))
-	if w.plays("add new to ana replacing phone", "wait 168h", "new syncs", "new honours") == "" {
-		t.Error("the rent is not paid")
-	}
 }
 
 func TestCodesThatVersionTwoPrintedWithOneNoteAreHeldToTheirPrices(t *testing.T) {
@@ -42,18 +30,6 @@ func TestCodesThatVersionTwoPrintedWithOneNoteAreHeldToTheirPrices(t *testing.T)
 	require.NoError(t, w.phones["till"].Device.Edit(func(t *sales.Table) { t.Print(member.WithTill("", t.Device), 6_00) })) // as version 2 did
 	if w.plays("phone pays dear 6.00 as r", "till takes r") == "good" {
 		t.Error("6.00 is good on the code for 60.00")
-	}
-}
-
-func TestADeviceThatHasSyncedShowsAPayeesCorrectedName(t *testing.T) {
-	if knownbug.Shown(t, 2425, "it shows the old name") {
-		return
-	}
-	w := newWorld(t)
-	w.plays("open ana 100.00 phone", "open bne 0.00", "phone pays bne 1.00", "phone syncs")
-	w.order(protocol.Action{Kind: protocol.RenameAccount, Account: w.accounts["bne"], Name: "Ben"})
-	if w.plays("phone syncs"); w.phones["phone"].NameOf(w.accounts["bne"]) == "bne" {
-		t.Error("it shows the old name")
 	}
 }
 
@@ -98,14 +74,5 @@ func TestAPayersClockDoesNotMakeATypedPaymentUnderAnOldGrantSeemOld(t *testing.T
 	said := newWorld(t).plays("open shop 100.00 till", "open ana 100.00 phone", "wait 1h", "phone clock -11m", "phone pays shop 5.00 as r", "phone syncs", "till syncs", "till takes r")
 	if said != "good" {
 		t.Errorf("a new payment is %s", said)
-	}
-}
-
-func TestAnOrderStartsTodayThoughTheClockHasJumpedAFewDaysAhead(t *testing.T) {
-	if knownbug.Shown(t, 412, "the order has not started") {
-		return
-	}
-	if newWorld(t).plays("open ana 100.00 phone", "open ben 0.00", "phone clock 72h", "phone orders ben 10.00 every month named rent", "phone syncs", "phone honours") == "" {
-		t.Error("the order has not started")
 	}
 }

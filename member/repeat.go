@@ -39,7 +39,7 @@ func (a Account) OrderRepeats(s sales.Schedule, zone *time.Location) *sales.Paym
 // periodCovered returns the time from which a like payment is taken to be for an order's first period. If the member has chosen
 // a later first day, that is only half a period before it, since the last period's payment may have been late.
 func periodCovered(s *sales.Standing, now protocol.Time) protocol.Time {
-	first, _ := time.ParseInLocation(time.DateOnly, s.First, time.FixedZone("", s.Zone)) // draftOrder has checked it
+	first := s.Start(s.First)
 	since := s.PeriodBefore(first)
 	if s.First > s.DateAt(now) {
 		since = since.Add(first.Sub(since) / 2)
@@ -53,12 +53,13 @@ func paidLike(t *sales.Table, s *sales.Standing, since protocol.Time, but protoc
 		return nil
 	}
 	return t.LastPaid(s.To, since, func(p *sales.Payment) bool {
-		if p.Refund || p.Spend.Device == but {
+		forebear := p.Spend.Device == s.Legacy.Device
+		if p.Refund || p.Spend.Device == but || forebear && p.Spend.Seq <= s.Legacy.Seq {
 			return false
 		} else if s.Ref != "" && strings.EqualFold(p.Note, s.Ref) {
 			return true
 		}
-		forAnother := p.Spend.Device == t.Device && p.Note != "" && s.Ref != "" // A member may not remember another device's note.
+		forAnother := (p.Spend.Device == t.Device || forebear && s.Legacy.Seq != 0) && p.Note != "" && s.Ref != "" // A member may not remember another device's note.
 		return p.Amount == s.Amount && !forAnother
 	})
 }
@@ -67,7 +68,7 @@ func paidLike(t *sales.Table, s *sales.Standing, since protocol.Time, but protoc
 func checkNotTwice(t *sales.Table, s *sales.Standing, others []sales.Standing) error {
 	for _, o := range others {
 		overlap := o.Next != "" && (o.Last == "" || s.First <= o.Last) && (s.Last == "" || o.Next <= s.Last)
-		if overlap && o.To == s.To && o.Amount == s.Amount && strings.EqualFold(o.Ref, s.Ref) && o.Every == s.Every {
+		if overlap && !o.Legacy.Waits() && o.PaysAs(s.Schedule) {
 			return protocol.Errorf(device.SeemsRepeated, "nothing was added: the standing order %q pays just the same", o.ID)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
@@ -25,6 +26,7 @@ const MaxStanding = 100
 
 // Order gives the device a standing order, whose dates are in a zone. With no first day, it starts today.
 // The same again changes nothing, and another under its ID fails with device.NameUsed. It needs no network.
+// It takes the place of a lost device's order that waits for a review, if that pays the same, or has its ID and its payee.
 // It fails with device.SeemsRepeated if the order seems to pay a period twice. If only a later sync shows that, the order waits with that code.
 func (a Account) Order(s sales.Schedule, zone *time.Location) (order sales.Standing, repeated bool, err error) {
 	a.Device.Together(func(d *device.Device) { order, repeated, err = Account{d}.order(s, zone, true) })
@@ -45,9 +47,18 @@ func (a Account) order(s sales.Schedule, zone *time.Location, careful bool) (ord
 		return order, false, err
 	}
 	skipsFirst := a.hasPaidFirstDay(s, zone)
+	var replaced sales.Standing
+	namesake := named(others, s.ID)
+	for _, o := range others {
+		if o.Legacy.Waits() && (o.ID == namesake.ID && o.To == s.To || careful && replaced.ID == "" && o.PaysAs(s)) {
+			replaced = o
+		}
+	}
 	order, err = a.Device.EditStanding(s.ID, func(t *sales.Table, order *sales.Standing) (err error) {
-		if repeated = order.ID != ""; !repeated {
-			*order, err = draftOrder(t, s, zone, len(others))
+		if repeated = order.ID != "" && order.ID != replaced.ID; !repeated {
+			if *order, err = draftOrder(t, s, zone, others); replaced.ID != "" {
+				order.Legacy = sales.Legacy{Stage: sales.Accepted, Device: replaced.Legacy.Device, ID: replaced.Legacy.ID}
+			}
 			if t.Vouch(order); err != nil {
 				return err
 			} else if !skipsFirst {
@@ -63,6 +74,9 @@ func (a Account) order(s sales.Schedule, zone *time.Location, careful bool) (ord
 		}
 		return err
 	})
+	if err == nil && !repeated && replaced.ID != "" && replaced.ID != namesake.ID {
+		err = a.editStanding(replaced.ID, func(_ *sales.Table, s *sales.Standing) { *s = sales.Standing{} })
+	}
 	return order, repeated, err
 }
 
@@ -78,13 +92,15 @@ func (a Account) hasPaidFirstDay(s sales.Schedule, zone *time.Location) bool {
 func (a Account) CheckOrder(s sales.Schedule, zone *time.Location) error {
 	others, err := a.Standing()
 	return cmp.Or(err, a.checkPayable(s), a.Device.Table(func(t *sales.Table) error {
-		_, err := draftOrder(t, s, zone, len(others))
+		_, err := draftOrder(t, s, zone, others)
 		return err
 	}))
 }
 
-func (a Account) checkPayable(s sales.Schedule) error {
-	return cmp.Or(CheckID(s.ID), a.Device.Check(device.Bill{To: s.To, Amount: s.Amount, Ref: s.Ref}), a.MayPay())
+func (a Account) checkPayable(s sales.Schedule) error { return cmp.Or(a.checkTerms(s), a.MayPay()) }
+
+func (a Account) checkTerms(s sales.Schedule) error {
+	return cmp.Or(CheckID(s.ID), a.Device.Check(device.Bill{To: s.To, Amount: s.Amount, Ref: s.Ref}))
 }
 
 // present is the time that gives today's date. The table's estimate starts from a block's time, which is a little old, so a clock that is no further ahead is right.
@@ -110,8 +126,8 @@ func (a Account) Today(zone *time.Location) (string, error) {
 	})
 }
 
-func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others int) (sales.Standing, error) {
-	order := sales.Standing{Schedule: s}
+func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others []sales.Standing) (sales.Standing, error) {
+	order := sales.Standing{Schedule: s, Undated: s.First == ""}
 	_, order.Zone = present(t).Std().In(zone).Zone()
 	today := order.DateAt(present(t))
 	order.First = cmp.Or(s.First, today)
@@ -128,27 +144,90 @@ func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others in
 		return order, protocol.Errorf(BadSchedule, "the first day must not be before today, %s; pay what is owed already as a plain payment", today)
 	case order.Day(0) == "":
 		return order, protocol.Errorf(BadSchedule, "the last day must not be before the first")
-	case others >= MaxStanding:
-		return order, protocol.Errorf(protocol.TooLarge, "a device has at most %d standing orders; cancel one, or pay a batch instead", MaxStanding)
 	}
-	return order, nil
+	return order, checkRoom(order, others)
 }
 
-// Standing lists the device's standing orders.
-func (a Account) Standing() ([]sales.Standing, error) { return a.Device.StandingOrders() }
+// checkRoom refuses one more order if the device's memo could not list them all.
+func checkRoom(order sales.Standing, others []sales.Standing) error {
+	const growth = 8 // bytes, as an order's payments are counted
+	all := append(slices.DeleteFunc(slices.Clone(others), func(o sales.Standing) bool { return o.Legacy.Waits() }), order)
+	for i := range all {
+		all[i].Legacy = sales.Legacy{}
+	}
+	if len(all) > MaxStanding {
+		return protocol.Errorf(protocol.TooLarge, "a device has at most %d standing orders; cancel one, or pay a batch instead", MaxStanding)
+	} else if len(sales.ListOf(all, 0).Encode())+growth*len(all) > protocol.MaxMemoBytes {
+		return protocol.Errorf(protocol.TooLarge, "the names and notes of this device's standing orders leave no room for another; cancel one, or pay a batch instead")
+	}
+	return nil
+}
+
+// dateOrders moves back to today any default first day that a clock which was ahead has given. It is for just after a sync, which has certified the date.
+func (a Account) dateOrders() {
+	orders, _ := a.Standing()
+	for _, order := range orders {
+		if !order.Undated {
+			continue
+		}
+		_ = a.editStanding(order.ID, func(t *sales.Table, s *sales.Standing) { // or else the next sync does
+			if today := s.DateAt(present(t)); s.Undated && today < s.First {
+				usual := s.Wary == periodCovered(s, protocol.TimeOf(s.Start(s.First)))
+				if s.First = today; usual {
+					s.Wary = periodCovered(s, present(t))
+				}
+			}
+			s.Undated = false
+		})
+	}
+}
+
+// Standing lists the device's standing orders, and those that the account's lost devices have left.
+func (a Account) Standing() ([]sales.Standing, error) {
+	orders, err := a.Device.StandingOrders()
+	return slices.DeleteFunc(orders, func(s sales.Standing) bool { return s.Legacy.Stage == sales.Declined }), err
+}
 
 // CancelStanding ends one. What is due on it is not paid.
 func (a Account) CancelStanding(id string) error {
+	orders, err := a.Standing()
+	if order := named(orders, id); order.Legacy.Stage != sales.Owned {
+		err = a.decline(order)
+	}
+	if err != nil {
+		return err
+	}
 	return a.editStanding(id, func(_ *sales.Table, s *sales.Standing) { *s = sales.Standing{} })
 }
 
+// named returns the order with an ID, whose case makes no difference, or else one with no ID.
+func named(orders []sales.Standing, id string) sales.Standing {
+	id = strings.ToLower(id)
+	for _, s := range orders {
+		if strings.ToLower(s.ID) == id {
+			return s
+		}
+	}
+	return sales.Standing{}
+}
+
 // ResumeStanding lets one go on after sales.NeedsReview, sales.Bounced or device.SeemsRepeated.
-func (a Account) ResumeStanding(id string) error { return a.editStanding(id, (*sales.Table).Vouch) }
+// The next sync takes over one that was a lost device's, unless another device has.
+func (a Account) ResumeStanding(id string) error {
+	orders, err := a.Standing()
+	if order := named(orders, id); order.Legacy.Waits() {
+		err = checkRoom(order, orders)
+	}
+	if err != nil {
+		return err
+	}
+	return a.editStanding(id, (*sales.Table).Resume)
+}
 
 func (a Account) editStanding(id string, edit func(*sales.Table, *sales.Standing)) error {
 	_, err := a.Device.EditStanding(id, func(t *sales.Table, order *sales.Standing) error {
 		if order.ID == "" {
-			return protocol.Errorf(UnknownStanding, "this device has no standing order %.100q; each is known only to the device that pays it", id)
+			return protocol.Errorf(UnknownStanding, "this device has no standing order %.100q; each is listed by the device that pays it", id)
 		}
 		edit(t, order)
 		return nil
@@ -174,10 +253,12 @@ type Instalment struct {
 // sync's result. It returns the payments that did not come back.
 // It does not fail: an order stays due if it cannot be paid, and the next sync hands over a payment that this one could not.
 func (a Account) AfterSync(ctx context.Context, c *client.Client, r *client.Exchanged) (paid []Instalment) {
-	if r.Refilled {
-		paid, _ = a.PayStanding(ctx, c)
+	if !r.Refilled {
+		return nil
 	}
-	if len(paid) == 0 {
+	_ = a.inherit(ctx, c)
+	defer func() { _ = a.ShareStanding(ctx, c) }() // once the payments are confirmed, so that one memo says it all
+	if paid, _ = a.PayStanding(ctx, c); len(paid) == 0 {
 		return nil
 	}
 	a.syncAgain(ctx, c, r)
@@ -200,8 +281,13 @@ func (a Account) syncAgain(ctx context.Context, c *client.Client, r *client.Exch
 // just after midnight may be dated the day before, but any later block is dated after that sync.
 func (a Account) Exchange(ctx context.Context, c *client.Client, plan client.Plan) (client.Exchanged, error) {
 	r, err := c.Exchange(ctx, a.Device, plan)
-	if r.Refilled && a.dayMayHaveCome() {
-		a.syncAgain(ctx, c, &r)
+	if r.Refilled {
+		if a.dateOrders(); a.dayMayHaveCome() {
+			a.syncAgain(ctx, c, &r)
+		}
+	}
+	if err == nil && r.Account != nil && !r.Synced.Rush && !r.Crowded {
+		a.fetchCorrected(ctx, c)
 	}
 	return r, err
 }
@@ -266,6 +352,9 @@ func (a Account) fetchLike(ctx context.Context, c *client.Client, one *Instalmen
 func (a Account) dueOf(orders []sales.Standing) ([]Instalment, error) {
 	due, err := device.Peek(a.Device, func(t *sales.Table) (due []Instalment) {
 		for _, s := range orders {
+			if s.Legacy.Stage != sales.Owned || s.Next == "" {
+				continue
+			}
 			for n, try := range s.DueBy(t.Heard) {
 				due = append(due, Instalment{ID: s.ID, Day: s.Day(try.Day), To: s.To, Amount: s.Amount, try: try, triedBefore: n == 0 && s.Why != protocol.OK})
 				if n == 0 && s.Why == protocol.OK {
@@ -293,7 +382,7 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 	a.Device.Together(func(d *device.Device) {
 		ifNext := func(work func(*sales.Table, *sales.Standing)) error {
 			return Account{d}.editStanding(one.ID, func(t *sales.Table, s *sales.Standing) {
-				if s.Next == one.Day && s.To == one.To && s.Amount == one.Amount {
+				if s.Legacy.Stage == sales.Owned && s.Next == one.Day && s.To == one.To && s.Amount == one.Amount {
 					work(t, s)
 				}
 			})
@@ -301,10 +390,15 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 		var bills []device.Bill
 		var waitsFor protocol.Code
 		refusal = ifNext(func(t *sales.Table, s *sales.Standing) {
-			t.KeepSpends(one.unsaved)
+			but := t.Device
+			if t.KeepSpends(one.unsaved); t.SkipPaid(s) {
+				return
+			} else if s.Legacy.Device != 0 { // The member may have paid by hand meanwhile.
+				but = 0
+			}
 			if bills = []device.Bill{{To: s.To, Amount: s.Amount, Ref: s.Ref}}; !t.Vouched(s) {
 				waitsFor = sales.NeedsReview
-			} else if s.Why == device.SeemsRepeated || paidLike(t, s, s.Wary, t.Device) != nil {
+			} else if s.Why == device.SeemsRepeated || paidLike(t, s, s.Wary, but) != nil {
 				waitsFor = device.SeemsRepeated
 			}
 		})

@@ -110,7 +110,7 @@ func (c actionCommand) command() *cobra.Command {
 		}
 		result, err := s.order(action)
 		if err == nil && c.kind == protocol.ReportLost {
-			warnOfLostOrders()
+			warnOfLostOrders(s.Roster())
 		}
 		return result, err
 	})

@@ -31,10 +31,10 @@ func noticesOf(d *device.Device) notices {
 	return notices{list, overdueOn(d), status.Dropped}
 }
 
-// overdueOn lists the standing orders that are told of until they are paid or cancelled.
+// overdueOn lists the standing orders that are told of until they are paid, taken over or cancelled.
 func overdueOn(d *device.Device) []sales.Standing {
 	orders, _ := member.Account{Device: d}.Standing()
-	return slices.DeleteFunc(orders, func(s sales.Standing) bool { return s.Due == 0 })
+	return slices.DeleteFunc(orders, func(s sales.Standing) bool { return s.Due == 0 && s.From == 0 })
 }
 
 // tellInJSON adds those to whatever object a command prints.

@@ -19,9 +19,9 @@ import (
 
 func standingCommands() *cobra.Command {
 	return cli.Group("standing", "Add, list and cancel this device's standing orders, such as rent", addStandingCommand(),
-		editStandingCommand("list --device DIR", "List this device's standing orders", nil),
+		editStandingCommand("list --device DIR", "List this device's standing orders, and those that lost devices have left", nil),
 		editStandingCommand("cancel --device DIR NAME", "End a standing order; what is due on it is not paid", member.Account.CancelStanding),
-		editStandingCommand("resume --device DIR NAME", "Let a standing order go on, once you have reviewed it", member.Account.ResumeStanding))
+		editStandingCommand("resume --device DIR NAME", "Let a standing order go on, or take over a lost device's, once you have reviewed it", member.Account.ResumeStanding))
 }
 
 func addStandingCommand() *cobra.Command {
@@ -31,7 +31,8 @@ func addStandingCommand() *cobra.Command {
 		Long: `Have this device pay the same amount again and again.
 
 Each payment is made by this device's first sync on or after its day, and only once.
-No other device knows of the order, so run "tallyline sync" daily, or "tallyline serve".`,
+No other device pays it, so run "tallyline sync" daily, or "tallyline serve". If this
+device is lost after a sync, the account's other devices can take the order over.`,
 		Example: `  tallyline standing add --device office --id rent --every month --first 2027-02-01 --ref "rent of the barn" 10000287 450`,
 		Args:    cobra.ExactArgs(2),
 	}
@@ -99,6 +100,9 @@ func editStandingCommand(use, short string, edit func(member.Account, string) er
 			}
 		}
 		list, err := account.Standing()
+		if heard, _ := d.LastHeard(); edit == nil && heard.Account != nil && slices.ContainsFunc(heard.Account.Devices, leavesNoList(d)) {
+			warnOfLostOrders(d.Roster())
+		}
 		return standingOrders{list}, err
 	})
 }
@@ -115,21 +119,41 @@ func (s standingOrders) Text(w io.Writer) {
 	table(w, func(row row) {
 		row("NAME", "TO", "    AMOUNT", "EVERY", "NEXT", "LAST", "REFERENCE")
 		for _, o := range s.Orders {
-			row(o.ID, named(o.Name, o.To), money(o.Amount), o.Every, cmp.Or(o.Next, "finished"), o.Last, o.Ref)
+			next := cmp.Or(o.Next, "finished")
+			if o.Why == protocol.Lost {
+				next = "stopped"
+			} else if o.Legacy.Waits() {
+				next = "needs review"
+			}
+			row(o.ID, named(o.Name, o.To), money(o.Amount), o.Every, next, o.Last, o.Ref)
 		}
 	})
+	if s.Orders[0].Why == protocol.Lost {
+		fmt.Fprintln(w, "This device was reported lost or has retired, so it pays none of them.")
+	}
 }
 
 var whyUnpaid = map[protocol.Code]string{
 	protocol.OK:          "`tallyline sync` pays it",
 	protocol.OverGrant:   "this device could not get the credit, and `tallyline balance` shows why; each sync tries again",
 	sales.Bounced:        "no member had the payee's number, so the payment came back; `tallyline standing cancel` the order, or `resume` it if the number is right",
-	device.SeemsRepeated: "another device seems to have paid its first period; `tallyline standing cancel` it and add it with a later --first, or `resume` it if both are owed",
+	device.SeemsRepeated: "another payment seems to cover that period; `tallyline standing cancel` it and add it with a later --first, or `resume` it if both are owed",
 	sales.NeedsReview:    "the committee has lost records since it was added; check the order and its payee, and then `tallyline standing resume` or `cancel` it",
+}
+
+var whyNotTakenOver = map[protocol.Code]string{
+	protocol.OK:          "`tallyline sync` takes it over",
+	sales.NeedsReview:    "nobody pays it now; check it, and then `tallyline standing resume` or `cancel` it",
+	device.SeemsRepeated: "another device has taken it over or cancelled it, or another order pays the same; `tallyline standing cancel` it here, or `resume` it if this device is to pay it even so",
 }
 
 func printOverdue(w io.Writer, orders []sales.Standing) {
 	for _, o := range orders {
+		if o.From != 0 {
+			fmt.Fprintf(w, "Device %d, which is lost or retired, had the standing order %q: %s to %s every %s, next on %s, with %s due: %s.\n",
+				o.From, o.ID, o.Amount, named(o.Name, o.To), o.Every, o.Next, counted(o.Due, "payment"), whyNotTakenOver[o.Why])
+			continue
+		}
 		why := cmp.Or(whyUnpaid[o.Why], fmt.Sprintf("the last try failed with %s; each sync tries again", o.Why))
 		fmt.Fprintf(w, "Not paid yet: the standing order %q has %s of %s due, since %s: %s.\n", o.ID, counted(o.Due, "payment"), o.Amount, o.Next, why)
 	}
@@ -138,16 +162,40 @@ func printOverdue(w io.Writer, orders []sales.Standing) {
 // runningOrders lists the device's orders that have days left to pay.
 func runningOrders(d *device.Device) []sales.Standing {
 	orders, _ := member.Account{Device: d}.Standing() // the device has retired, with or without this
-	return slices.DeleteFunc(orders, func(o sales.Standing) bool { return o.Next == "" })
+	for i := range orders {
+		orders[i].Next = orders[i].Unpaid()
+	}
+	return slices.DeleteFunc(orders, func(o sales.Standing) bool { return o.Next == "" || o.Legacy.Waits() })
 }
 
 func printEnded(w io.Writer, orders []sales.Standing) {
 	for _, o := range orders {
-		fmt.Fprintf(w, "Its standing order %q has ended: %s to %s every %s. To go on, add it on another device, from %s.\n", o.ID, o.Amount, named(o.Name, o.To), o.Every, o.Next)
+		fmt.Fprintf(w, "Its standing order %q has ended: %s to %s every %s. To go on, resume it on another device if that lists it after a sync, or else add it there, from %s.\n", o.ID, o.Amount, named(o.Name, o.To), o.Every, o.Next)
 	}
 }
 
-// warnOfLostOrders cannot name any, since only a device itself knows its orders.
-func warnOfLostOrders() {
-	slog.Warn("any standing orders on a lost device end with it; look in the statement for what it paid, and add them again")
+// leavesNoList tells the lost devices that may have had standing orders which the ledger could not keep.
+func leavesNoList(own *device.Device) func(protocol.DeviceView) bool {
+	return func(d protocol.DeviceView) bool {
+		return d.Lost && !d.ReceiveOnly && own.Roster().Committee().Rules < 4
+	}
+}
+
+// warnOfLostOrders cannot name any, since the account's devices do that once they have synced.
+func warnOfLostOrders(roster *protocol.Roster) {
+	if roster.Committee().Rules < 4 {
+		slog.Warn("any standing orders on a lost device end with it; look in the statement for what it paid, and add them again")
+	} else {
+		slog.Warn("a lost device pays no more standing orders; sync another device, and review them there with `tallyline standing list`")
+	}
+}
+
+// warnOfReplacedOrders is for a device that has joined by an invitation, which may have put the account's other devices out of use.
+func warnOfReplacedOrders(s *session, d *device.Device) {
+	if s.Roster().Committee().Rules >= 4 { // its first sync names them
+		return
+	}
+	if account, err := s.ReaderOf(d).Account(s.ctx, d.Identity().Account); err == nil && slices.ContainsFunc(account.Devices, leavesNoList(d)) {
+		warnOfLostOrders(s.Roster())
+	}
 }

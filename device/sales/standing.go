@@ -12,8 +12,11 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// NeedsReview is why a standing order waits for its member: the committee has lost records, so the payee's number may be another member's.
+// NeedsReview is why a standing order waits for its member: it was a lost device's, or the committee has lost records, so that the payee's number may be another member's.
 const NeedsReview protocol.Code = "needs_review"
+
+// SeemsRepeated is why one waits that may pay what another payment, or another order, does.
+const SeemsRepeated protocol.Code = "seems_repeated"
 
 // Intervals has how often a standing order can fall due.
 var Intervals = map[string]struct{ months, days int }{"day": {0, 1}, "week": {0, 7}, "fortnight": {0, 14}, "month": {1, 0}, "quarter": {3, 0}, "year": {12, 0}}
@@ -65,16 +68,22 @@ type Standing struct {
 	Tries []Try `json:"-"` // by day, for each whose payment has come back or still may
 	// Wary, if set, is a time from which a like payment by another device makes the first payment wait for a review.
 	Wary protocol.Time `json:"-"`
+	// Undated says that First is only the day on which the device thinks that it was added, until its next sync.
+	Undated bool   `json:"-"`
+	Legacy  Legacy `json:"-"`
 
 	done    int           // how many of its days have had a payment
 	failure protocol.Code // why the last try made none
 	epoch   uint32        // in which the member last vouched for it
+	lastSeq uint64        // of its latest payment
 
 	// Derive sets these.
 	Why  protocol.Code `json:"why,omitzero"` // Next was not paid
 	Name string        `json:"name,omitzero"`
 	Next string        `json:"next,omitzero"` // the first day that is not paid, if there is one
 	Due  int           `json:"due"`           // how many such days have come, by the device's estimate
+	// From is the lost device whose order this is, until this one has taken it over.
+	From protocol.DeviceID `json:"from_device,omitzero"`
 }
 
 // A Try is the latest payment for one of an order's days.
@@ -105,6 +114,19 @@ func (s *Standing) Walk(c *codec.Codec) {
 	})
 }
 
+// WalkKept is for the device's record. What follows Walk's part is missing from an order that an earlier release wrote.
+func (s *Standing) WalkKept(c *codec.Codec) {
+	if s.Walk(c); c.Reading() && len(c.Buffer()) == 0 {
+		return
+	}
+	c.Flags(&s.Undated)
+	codec.Number(c, &s.lastSeq)
+	codec.Number(c, &s.Legacy.Stage)
+	codec.Number(c, &s.Legacy.Device)
+	codec.Blob(c, &s.Legacy.ID)
+	codec.Number(c, &s.Legacy.Seq)
+}
+
 func (s *Standing) walkTold(c *codec.Codec) {
 	s.Walk(c)
 	codec.Blob(c, &s.Why)
@@ -115,6 +137,12 @@ func (s *Standing) walkTold(c *codec.Codec) {
 // DateAt returns the order's date at a time.
 func (s *Standing) DateAt(at protocol.Time) string {
 	return at.Std().In(time.FixedZone("", s.Zone)).Format(time.DateOnly)
+}
+
+// Start returns when one of the order's dates begins.
+func (s *Standing) Start(date string) time.Time {
+	day, _ := time.ParseInLocation(time.DateOnly, date, time.FixedZone("", s.Zone)) // it was checked when the order was made
+	return day
 }
 
 // mostDue is where counting stops, since a device's clock may be centuries ahead.
@@ -141,13 +169,21 @@ func (t *Table) Derive(s *Standing) {
 	if s.ID == "" {
 		return
 	}
-	due := s.DueBy(t.Now)
-	if s.Why, s.Name, s.Next, s.Due = s.failure, t.NameOf(s.To), s.Day(s.done), len(due); len(due) > 0 {
-		s.Next = s.Day(due[0].Day)
-	}
+	s.Why, s.Name, s.Next, s.Due = s.failure, t.NameOf(s.To), s.Unpaid(), len(s.DueBy(t.Now))
 	if s.bounced() {
 		s.Why = Bounced
 	}
+	if s.From = 0; s.Legacy.Stage != Owned {
+		s.Why, s.From = map[Takeover]protocol.Code{Offered: NeedsReview, Clashed: SeemsRepeated}[s.Legacy.Stage], s.Legacy.Device
+	}
+}
+
+// Unpaid returns the first day that an order has not paid, even if its device pays no more.
+func (s *Standing) Unpaid() string {
+	if i := slices.IndexFunc(s.Tries, func(try Try) bool { return try.Refusal != protocol.OK }); i >= 0 {
+		return s.Day(s.Tries[i].Day)
+	}
+	return s.Day(s.done)
 }
 
 func (s *Standing) bounced() bool {
@@ -169,7 +205,7 @@ func (t *Table) Vouched(s *Standing) bool {
 
 // Paid records a payment that DueBy asked for. Its Seq is 0 if an earlier order made it.
 func (s *Standing) Paid(try Try) {
-	s.done, s.failure, s.Wary = max(s.done, try.Day+1), protocol.OK, 0
+	s.done, s.failure, s.Wary, s.lastSeq = max(s.done, try.Day+1), protocol.OK, 0, max(s.lastSeq, try.Seq)
 	if i := slices.IndexFunc(s.Tries, func(old Try) bool { return old.Day == try.Day }); i >= 0 {
 		s.Tries[i] = try
 	} else {
@@ -191,15 +227,16 @@ func (s *Standing) RecallTries(old ordered.Reader, seqOf func(name protocol.Hash
 // Failed records why the next payment could not be made.
 func (s *Standing) Failed(why protocol.Code) { s.failure = why }
 
-// TellUnpaid is given all the device's orders. It makes an event for each that could not be paid, unless that is no news.
+// TellUnpaid is given all the device's orders. It makes an event for each that could not be paid or is offered by a lost device, unless that is no news.
 func (t *Table) TellUnpaid(orders []Standing) {
 	if t.EventsSince == 0 {
 		return
 	}
 	told, facts := string(t.store.Get([]byte{theOverdue})), ""
 	for _, s := range orders {
-		if due := s.DueBy(t.Now); s.Why != protocol.OK && len(due) > 0 {
-			fact := fmt.Sprintf("\n%q %s %s %s %d %s\n", s.ID, s.To, s.Amount, s.Next, due[0].Earlier, s.Why)
+		if s.Why != protocol.OK && (s.Due > 0 || s.From != 0) {
+			next := append(s.DueBy(t.Now), Try{})[0]
+			fact := fmt.Sprintf("\n%q %s %s %s %d %s\n", s.ID, s.To, s.Amount, s.Next, next.Earlier, s.Why)
 			if facts += fact; !strings.Contains(told, fact) {
 				t.emit(Event{Type: "standing.unpaid", Standing: &s}, fact)
 			}

@@ -43,7 +43,7 @@ func overlapOf(own member.Account, s sales.Schedule) (overlap Overlap, added boo
 	}
 	orders, err := own.Standing()
 	for _, other := range orders {
-		if added = added || other.ID == s.ID; other.To == s.To && other.Next != "" {
+		if added = added || other.ID == s.ID; other.To == s.To && other.Next != "" && !other.Legacy.Waits() {
 			overlap.Orders++
 		}
 	}
@@ -63,6 +63,9 @@ func (o Ordering) addTo(own member.Account) error {
 	add := own.Order
 	if o.Despite != (Overlap{}) {
 		add = own.OrderAnyway
+	}
+	if today, _ := own.Today(time.Local); o.First == today { // so that the next sync can correct the date
+		o.First = ""
 	}
 	_, _, err := add(o.schedule(), time.Local)
 	return err

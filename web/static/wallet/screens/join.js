@@ -15,6 +15,7 @@ import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
 import { sync, syncSoon } from "../sync.js";
 import { installFirst } from "./install.js";
+import { ofLostOrders } from "./regular.js";
 
 const maxDevices = 5;
 /** @type {[RegExp, string][]} */
@@ -103,7 +104,7 @@ function oldDevices(key, known) {
   function show(devices) {
     if (shown) return;
     shown = devices.sort((a, b) => (a.used ?? 0) - (b.used ?? 0));
-    fill(place, choices(t.join.replaces, "checkbox", shown.map(option), `${isFull(shown) ? t.join.full : t.join.replacesHint} ${t.regular.goWithIt}`));
+    fill(place, choices(t.join.replaces, "checkbox", shown.map(option), `${isFull(shown) ? t.join.full : t.join.replacesHint} ${ofLostOrders()}`));
     place.hidden = shown.length === 0;
   }
   const list = () => call("devicesOf", { key }).then(show);

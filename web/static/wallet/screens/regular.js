@@ -14,7 +14,7 @@ import { syncSoon } from "../sync.js";
 import { expectedName, withNameCheck } from "./namecheck.js";
 import { payee } from "./pay.js";
 
-/** @typedef {{id: string, to: string, name?: string, amount: number, ref?: string, every: string, next?: string, last?: string, due: number, why?: string}} Order */
+/** @typedef {{id: string, to: string, name?: string, amount: number, ref?: string, every: string, next?: string, last?: string, due: number, why?: string, from_device?: number}} Order */
 
 /** @param {string} date like 2027-01-31 */
 const dayOf = (date) => fullDate(new Date(`${date}T12:00`).getTime());
@@ -23,46 +23,61 @@ const dayOf = (date) => fullDate(new Date(`${date}T12:00`).getTime());
 const today = () => call("today").catch(() => "");
 
 /**
- * An order that is due is no news while a sync may be about to pay it.
+ * An order that is due is no news while a sync may be about to pay it. One that a lost device has left is news before it is due.
  * @param {Order} order
  */
-const isLate = ({ due, why }) => due > 0 && Boolean(why || !["idle", "syncing"].includes(state.link));
+const isLate = ({ due, why, from_device }) => (due > 0 || from_device > 0) && Boolean(why || !["idle", "syncing"].includes(state.link));
 
 /** @param {Order} order */
-function whyLate({ to, name, amount, next, why }) {
+function whyLate({ to, name, amount, next, due, why, from_device }) {
+  if (from_device) return [t.regular.left(money(amount), nameOf(to, name)), t.regular.whyLeft[why] ?? t.regular.whyLeft.resumed, due > 0 && t.regular.leftDue(due)].filter(Boolean).join(" ");
   const reason = why ? (t.regular.why[why] ?? explain(why)) : t.regular.needsSignal;
   return `${t.regular.notPaid(money(amount), nameOf(to, name), dayOf(next))} ${reason}`;
 }
 
+/** @param {Order} order */
+const addressOf = ({ id }) => `regular/${encodeURIComponent(id)}`;
+
+/** @param {{next?: string, why?: string}} order */
+const nextOf = ({ next, why }) => (next ? dayOf(next) : why === "lost" ? t.regular.stopped : t.regular.finished);
+
+/** Says what becomes of a lost device's orders. Before version 4 of the rules, the cooperative keeps no list of them. */
+export const ofLostOrders = () => (state.rules >= 4 ? t.regular.outliveIt : t.regular.goWithIt);
+
 /** For the first screen. */
-export const lateOrders = () => state.standing.filter(isLate).map((order) => notice("warn", whyLate(order), " ", h("a", { href: `#regular/${order.id}` }, t.regular.see)));
+export const lateOrders = () => state.standing.filter(isLate).map((order) => notice("warn", whyLate(order), " ", h("a", { href: `#${addressOf(order)}` }, t.regular.see)));
 
 /** @param {string} id of one order, or empty for the list */
 export function regular(id) {
-  const order = state.standing.find((one) => one.id === id);
+  const order = state.standing.find((one) => addressOf(one) === `regular/${id}`);
   const watch = () => state.standing.map((one) => [one, isLate(one)]);
   if (order) return { title: t.regular.one, back: "regular", watch, body: details(order) };
   return {
     title: t.regular.title,
     back: "pay",
     watch,
-    body: [h("p", {}, t.regular.what), state.standing.length > 0 && list(state.standing.map(orderRow)), link("newRegular", ".primary", icon("plus"), t.regular.make)],
+    body: [
+      h("p", {}, t.regular.what),
+      state.rules < 4 && state.funds?.devices?.some((device) => device.lost && !device.receive_only) && notice("info", t.regular.goWithIt),
+      state.standing.length > 0 && list(state.standing.map(orderRow)),
+      link("newRegular", ".primary", icon("plus"), t.regular.make),
+    ],
   };
 }
 
 /** @param {Order} order */
 function orderRow(order) {
-  const { id, to, name, amount, ref, every, next } = order;
-  const detail = [ref && [h("bdi", {}, ref), " · "], t.regular.every[every], " · ", next ? dayOf(next) : t.regular.finished];
-  const end = [h("span.figure", {}, money(amount)), isLate(order) && chip("warn", "alert", t.status.refused)];
-  return row({ address: `regular/${id}`, badge: icon("sync"), title: nameOf(to, name), detail, end });
+  const { to, name, amount, ref, every, from_device } = order;
+  const detail = [ref && [h("bdi", {}, ref), " · "], t.regular.every[every], " · ", nextOf(order)];
+  const end = [h("span.figure", {}, money(amount)), isLate(order) && chip("warn", "alert", from_device ? t.regular.review : t.status.refused)];
+  return row({ address: addressOf(order), badge: icon("sync"), title: nameOf(to, name), detail, end });
 }
 
 /** @type {(order: Omit<Order, "id" | "due">, expected?: string) => unknown[]} */
-const summary = ({ to, name, amount, ref, every, next, last }, expected) => [
+const summary = ({ to, name, amount, ref, every, next, last, why }, expected) => [
   h("div.verdict", {}, h("h2", {}, t.regular.every[every]), h("p.figure", {}, money(amount))),
   withNameCheck(payee({ account: to, name }), to, expected),
-  facts(ref && [t.reference, h("bdi", {}, ref)], [t.regular.next, next ? dayOf(next) : t.regular.finished], last && [t.regular.ends, dayOf(last)]),
+  facts(ref && [t.reference, h("bdi", {}, ref)], [t.regular.next, nextOf({ next, why })], last && [t.regular.ends, dayOf(last)]),
 ];
 
 /** @param {Order} order */
@@ -72,7 +87,7 @@ function details(order) {
     isLate(order) && notice("warn", whyLate(order)),
     summary(order),
     ["needs_review", "bounced", "seems_repeated"].includes(order.why) && form({ label: t.regular.resume, submit: () => change("resumeStanding", { id }).then(syncSoon) }),
-    form({ label: t.regular.stop, style: "", submit: () => change("cancelStanding", { id }).then(() => go("regular")) }),
+    form({ label: t.regular.stop, style: "", submit: () => change("cancelStanding", { id }).then(() => (go("regular"), syncSoon())) }),
   ];
 }
 

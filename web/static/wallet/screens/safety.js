@@ -11,6 +11,7 @@ import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
 import { sync, syncSoon } from "../sync.js";
+import { ofLostOrders } from "./regular.js";
 import { settings } from "./settings.js";
 
 const paragraphs = (texts) => texts.map((text) => h("p", {}, text));
@@ -98,7 +99,7 @@ export function reportLost(id) {
   return {
     title: t.lost.title,
     back: "settings",
-    body: [paragraphs([t.lost.what(deviceName(device)), risk]), !device.receive_only && notice("warn", t.regular.goWithIt), h("button.button.danger", { onclick: next }, t.lost.next)],
+    body: [paragraphs([t.lost.what(deviceName(device)), risk]), !device.receive_only && notice("warn", ofLostOrders()), h("button.button.danger", { onclick: next }, t.lost.next)],
   };
 }
 
@@ -124,7 +125,7 @@ export function retire() {
   return {
     title: t.retire.title,
     back: "settings",
-    body: [paragraphs([...(state.stopped === "stranded" ? [t.retire.stranded] : t.retire.what), t.till.printAgain]), state.standing.length > 0 && notice("warn", t.regular.endsHere), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit }), anyway],
+    body: [paragraphs([...(state.stopped === "stranded" ? [t.retire.stranded] : t.retire.what), t.till.printAgain]), state.standing.length > 0 && notice("warn", state.rules >= 4 ? t.regular.movesOn : t.regular.endsHere), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit }), anyway],
   };
 }
 
