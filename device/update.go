@@ -17,6 +17,7 @@ func (d *Device) Inquire(epoch uint32, about []*sales.Question, till bool) (prot
 	err := d.heed(epoch, func() error {
 		return d.consult(func(t *sales.Table) {
 			q.Account, q.Height, q.Since = d.Account, d.newest(), t.Top
+			q.CorrectedAfter = t.CorrectedAfter()
 			if till || d.ownStall().Asked || t.HasTaken {
 				q.StoppedSince, q.Named = d.stoppedSince(), true
 			}
