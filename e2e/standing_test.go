@@ -88,3 +88,30 @@ func TestEveryCommandsJSONTellsOfAnUnpaidStandingOrder(t *testing.T) {
 	require.Error(t, err)
 	w.says(string(said), "unknown_bill", "standing_unpaid")
 }
+
+func TestALostDevicesStandingOrderIsOfferedHoweverItsSuccessorJoined(t *testing.T) {
+	w := sharedWorld(t)
+	shop, mill := w.member("shop", "100", "phone", "laptop"), w.member("mill", "0")
+	w.do("standing add --device phone --every month --id barn %s 6", mill)
+	w.eventually("the committee's day to have begun", func() bool { return w.do("sync --device phone").Confirmed > 0 })
+	w.do("device lost CHARTER --recovery shop.key %d", w.do("status --device phone").Device)
+	w.says(w.text("sync --device laptop"), `had the standing order "barn"`, "nobody pays it now")
+	w.try("sync --device phone")
+	w.says(w.text("standing list --device phone"), "stopped")
+	require.NotContains(t, w.text("standing list --device phone --json"), `"next"`)
+
+	w.do("device add CHARTER --recovery shop.key --device till --replace all")
+	s, cursor := w.service(""), ""
+	w.eventually("the event", func() bool { return slices.Contains(s.hears(&cursor, 1), "standing.unpaid barn") })
+	s.kill()
+	w.says(w.text("standing list --device till"), "needs review")
+	w.do("standing resume --device till barn")
+	require.NotContains(t, w.text("sync --device till --json"), "barn")
+	w.do("standing add --device till --every week --id field %s 1 --first 2199-01-31", mill)
+	w.do("device retire --device till")
+
+	w.do("account invite STEWARD --account %s --new invitation", shop)
+	w.do("account accept CHARTER --device new --new second.key invitation")
+	w.says(w.text("sync --device new --json"), "barn", "field", "needs_review", "from_device")
+	w.equal("what the mill has had", w.balance("mill").Balance, 6_00)
+}

@@ -63,7 +63,7 @@ func (a Account) listOwn(ctx context.Context, c *client.Client) error {
 			return err
 		} else if err = a.writeMemo(ctx, c, &self, body); protocol.CodeOf(err) != protocol.StaleRequest || try == memoTries {
 			return err
-		} else if view, err = c.ReaderOf(a.Device).Account(ctx, status.Account); err != nil {
+		} else if view, err = c.ReadAccount(ctx, a.Device, 0); err != nil {
 			return err
 		}
 	}
@@ -71,15 +71,11 @@ func (a Account) listOwn(ctx context.Context, c *client.Client) error {
 
 // writeMemo replaces the memo that a view of a device shows, and brings that view up to date, and the table's too.
 func (a Account) writeMemo(ctx context.Context, c *client.Client, of *protocol.DeviceView, body []byte) error {
-	id, roster := a.Device.Identity(), c.Roster()
-	memo := protocol.Memo{Device: id.Device, Of: of.Device, Number: of.Memo.Number + 1, Body: body}
-	f, err := c.Submit(ctx, memo.Sign(roster.Ledger, id.Key))
+	mark, err := c.WriteMemo(ctx, a.Device, *of, body)
 	if err != nil {
 		return err
-	} else if err := f.Result.Code.Err(); err != nil {
-		return err
 	}
-	of.Memo = protocol.MemoMark{Number: memo.Number, Hash: protocol.MemoHash(body)}
+	of.Memo = mark
 	return a.edit(func(t *sales.Table) {
 		t.Hear(nil, func(h *sales.Heard) {
 			for i, d := range cmp.Or(h.Account, new(protocol.AccountView)).Devices {
@@ -133,16 +129,12 @@ type estate struct {
 }
 
 func (a Account) readEstate(ctx context.Context, c *client.Client) (e estate, err error) {
-	id, reader := a.Device.Identity(), c.ReaderOf(a.Device)
-	if e.view, err = reader.Account(ctx, id.Account); err != nil {
+	var memos []protocol.MemoView
+	if e.view, memos, err = c.ReadMemos(ctx, a.Device); err != nil {
 		return e, err
 	}
-	answer, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryMemos, Account: id.Account, Height: e.view.Height})
-	if err != nil {
-		return e, err
-	}
-	e.self, e.lists = id.Device, map[protocol.DeviceID]sales.List{}
-	for _, memo := range answer.Memos {
+	e.self, e.lists = a.Device.Identity().Device, map[protocol.DeviceID]sales.List{}
+	for _, memo := range memos {
 		if e.lists[memo.Device], err = a.listIn(memo.Body); err != nil {
 			return e, err
 		}

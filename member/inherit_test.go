@@ -135,3 +135,27 @@ func TestADeviceThatHasSyncedShowsCorrectedNames(t *testing.T) {
 		require.ElementsMatch(t, []string{name, "Cy"}, shown)
 	}
 }
+
+func TestATakeoverThatLosesSignalAnywhereEndsWithOneDevicePayingOnce(t *testing.T) {
+	for calls, cutOff := int32(0), true; cutOff; calls++ {
+		w := newWorld(t)
+		heir := w.lostWithRentDue()
+		ctx, cut := context.WithCancel(t.Context())
+		var made atomic.Int32
+		heir.AfterSync(ctx, client.New(w.live.Founding, clienttest.Nodes{Committee: w.live, Link: func(_ context.Context, _ protocol.Node, _ []byte, deliver func()) error {
+			n := made.Add(1)
+			if n <= calls+1 { // the last of these arrives, and its answer does not
+				deliver()
+			}
+			if n > calls {
+				cut()
+			}
+			return ctx.Err()
+		}}, client.Options{Patience: time.Hour}), &client.Exchanged{Refilled: true})
+		cutOff = ctx.Err() != nil
+		cut()
+		w.plays("new syncs", "new honours confirming", "new syncs", "tablet syncs", "tablet honours confirming")
+		require.Equal(t, []string{"20.00"}, w.balances("ben"), calls)
+		require.Empty(t, fixture.Must(w.phones["tablet"].Standing()), calls)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	own "ferrowmere.coop/tallyline/member"
 )
@@ -121,6 +122,28 @@ func TestLong_AStandingOrderIsPaidOnceWhenTheWalletHasSignalAndSaysSoIfItIsNot(t
 	ada.allConfirmed()
 	require.NotContains(t, ada.Text(), "not paid yet")
 	require.Len(t, c.Statement(mill), 1)
+}
+
+func TestLong_AWalletOffersALostDevicesStandingOrderAndPaysItOnceItIsReviewed(t *testing.T) {
+	c := up(t)
+	ada, mill := readyMember(t, c, "Ada", 400_00), c.OpenAccount("Mill", 0).Account
+	old := own.Account{Device: c.AddDevice(ada.key.Account, "", 1_00)}
+	_, _, err := old.Order(sales.Schedule{ID: "rent / barn", To: mill, Amount: 6_00, Every: "day"}, time.UTC)
+	require.NoError(t, err)
+	fixture.Must(old.Sync(t.Context(), c.Client, client.PlanSync(old.Device, client.ForNews)))
+	require.NoError(t, old.ShareStanding(t.Context(), c.Client))
+	require.NoError(t, c.Client.Retire(t.Context(), old.Device))
+	ada.reopen()
+	ada.See("no longer use had a standing order of 6.00", "Nobody pays it now")
+	ada.Press("See the order")
+	ada.inspectInBothLanguages("standing-order-left", "Every day", "Cada día")
+	require.Empty(t, c.Statement(mill))
+	ada.Press("It is right: go on paying")
+	ada.Until("the order to be paid", `() => !document.querySelector(".notice.warn")`)
+	ada.Press("Back", "Back", "Back")
+	ada.See("Mill", "−6.00")
+	ada.allConfirmed()
+	require.NotEmpty(t, c.Statement(mill))
 }
 
 func TestLong_AStandingOrderThatComesBackIsShownAsUnpaid(t *testing.T) {

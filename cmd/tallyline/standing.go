@@ -195,7 +195,7 @@ func warnOfReplacedOrders(s *session, d *device.Device) {
 	if s.Roster().Committee().Rules >= 4 { // its first sync names them
 		return
 	}
-	if account, err := s.ReaderOf(d).Account(s.ctx, d.Identity().Account); err == nil && slices.ContainsFunc(account.Devices, leavesNoList(d)) {
+	if account, err := s.ReadAccount(s.ctx, d, 0); err == nil && slices.ContainsFunc(account.Devices, leavesNoList(d)) {
 		warnOfLostOrders(s.Roster())
 	}
 }
