@@ -159,7 +159,7 @@ func TestLong_TheWholeHistoryIsSearchedAndExportedWithNoSignal(t *testing.T) {
 	c.Sync(jose)
 	const more = protocol.MaxPage + 450
 	for i := range more {
-		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10, Ref: fmt.Sprint("Bun ", i)}))
+		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10, Ref: fmt.Sprint("Bun ", i, " @till1")}))
 	}
 	c.Sync(tom)
 
