@@ -34,4 +34,4 @@ Others' accounts of macOS agree that its raw clock runs during sleep, and that t
 **Read again** by a model that had not seen the argument. It holds between boots and between pages. It does not cover a page's first ten minutes, or systems such as the BSDs, whose time since boot is not read.
 Neither was changed: the first would cost a write at every opening to count ten minutes of a grant that lasts for days, and we cannot run the second.
 
-**Standing orders.** If the clock has jumped ahead since the last sync, by less than a grant lasts, a new order starts on that clock's day, which it shows. Three days that have really passed give the same readings, and must give that day. After any jump, the true day is refused as past until the device syncs. `TestAnOrderStartsTodayThoughTheClockHasJumpedAFewDaysAhead` is expected to fail.
+**Standing orders (fixed).** If the clock had jumped ahead since the last sync, a new order started on that clock's day. The next sync now moves a default first day back to the certified date, if that is earlier. After any jump, a typed first day that is true is still refused as past until the device syncs. The story "An order starts today though the clock has jumped a few days ahead" holds this.
