@@ -213,6 +213,7 @@ export default {
     startLater: "Choose a later first day",
     startAnyway: "Start, and pay again",
     goWithIt: "Any standing orders on a lost device end with it. Look in your history for what it paid, and set them up again.",
+    elsewhere: (device) => `${device} has standing orders of its own. If you no longer have it, report it lost, and they appear here.`,
     outliveIt: "A lost device pays no more standing orders. Your other devices show them, so that you can take them over.",
     movesOn: "It stops paying its standing orders. Your other devices show them, so that you can take them over.",
     stopped: "Stopped on this device",

@@ -213,6 +213,7 @@ export default {
     startLater: "Elegir un primer día posterior",
     startAnyway: "Empezar y pagar otra vez",
     goWithIt: "Los pagos periódicos de un dispositivo perdido terminan con él. Mira en tu historial qué pagaba, y créalos de nuevo.",
+    elsewhere: (device) => `${device} tiene sus propios pagos periódicos. Si ya no lo tienes, márcalo como perdido y aparecerán aquí.`,
     outliveIt: "Un dispositivo perdido ya no hace sus pagos periódicos. Tus otros dispositivos los muestran, para que puedas continuarlos.",
     movesOn: "Deja de hacer sus pagos periódicos. Tus otros dispositivos los muestran, para que puedas continuarlos.",
     stopped: "Detenido en este dispositivo",
