@@ -94,6 +94,8 @@ func TestALostDevicesStandingOrderIsOfferedHoweverItsSuccessorJoined(t *testing.
 	shop, mill := w.member("shop", "100", "phone", "laptop"), w.member("mill", "0")
 	w.do("standing add --device phone --every month --id barn %s 6", mill)
 	w.eventually("the committee's day to have begun", func() bool { return w.do("sync --device phone").Confirmed > 0 })
+	w.do("sync --device laptop")
+	w.says(w.text("standing list --device laptop"), "has standing orders of its own")
 	w.do("device lost CHARTER --recovery shop.key %d", w.do("status --device phone").Device)
 	w.says(w.text("sync --device laptop"), `had the standing order "barn"`, "nobody pays it now")
 	w.try("sync --device phone")

@@ -100,11 +100,25 @@ func editStandingCommand(use, short string, edit func(member.Account, string) er
 			}
 		}
 		list, err := account.Standing()
-		if heard, _ := d.LastHeard(); edit == nil && heard.Account != nil && slices.ContainsFunc(heard.Account.Devices, leavesNoList(d)) {
-			warnOfLostOrders(d.Roster())
+		if edit == nil {
+			warnOfUnlistedOrders(d)
 		}
 		return standingOrders{list}, err
 	})
+}
+
+// warnOfUnlistedOrders tells of those that the account's other devices have, or may have had.
+func warnOfUnlistedOrders(d *device.Device) {
+	heard, _ := d.LastHeard() // the list meets the same error
+	devices := cmp.Or(heard.Account, new(protocol.AccountView)).Devices
+	if slices.ContainsFunc(devices, leavesNoList(d)) {
+		warnOfLostOrders(d.Roster())
+	}
+	for _, other := range devices {
+		if !other.Lost && other.Device != d.Identity().Device && other.Memo.Hash != (protocol.ShortHash{}) {
+			slog.Warn(fmt.Sprintf("device %d has standing orders of its own; if you no longer have it, report it with `tallyline device lost %[1]d` and sync, and they are listed here", other.Device))
+		}
+	}
 }
 
 type standingOrders struct {

@@ -6,7 +6,7 @@ import { icon } from "../../common/icons.js";
 import { chip, choices, facts, field, link, list, notice, row } from "../../common/widgets.js";
 import { fullDate, money } from "../format.js";
 import { t } from "../language.js";
-import { amountField, form, nameOf, noteField } from "../parts.js";
+import { amountField, deviceName, form, nameOf, noteField } from "../parts.js";
 import { explain } from "../problems.js";
 import { go, present } from "../shell.js";
 import { change, state } from "../state.js";
@@ -44,13 +44,16 @@ const nextOf = ({ next, why }) => (next ? dayOf(next) : why === "lost" ? t.regul
 /** Says what becomes of a lost device's orders. Before version 4 of the rules, the cooperative keeps no list of them. */
 export const ofLostOrders = () => (state.rules >= 4 ? t.regular.outliveIt : t.regular.goWithIt);
 
+/** @param {{device: number, lost: boolean, memo?: {hash?: string}}} other */
+const hasOwnOrders = ({ device, lost, memo }) => !lost && device !== state.device && Boolean(memo?.hash);
+
 /** For the first screen. */
 export const lateOrders = () => state.standing.filter(isLate).map((order) => notice("warn", whyLate(order), " ", h("a", { href: `#${addressOf(order)}` }, t.regular.see)));
 
 /** @param {string} id of one order, or empty for the list */
 export function regular(id) {
   const order = state.standing.find((one) => addressOf(one) === `regular/${id}`);
-  const watch = () => state.standing.map((one) => [one, isLate(one)]);
+  const watch = () => [state.standing.map((one) => [one, isLate(one)]), state.funds?.devices?.map(hasOwnOrders)];
   if (order) return { title: t.regular.one, back: "regular", watch, body: details(order) };
   return {
     title: t.regular.title,
@@ -59,6 +62,7 @@ export function regular(id) {
     body: [
       h("p", {}, t.regular.what),
       state.rules < 4 && state.funds?.devices?.some((device) => device.lost && !device.receive_only) && notice("info", t.regular.goWithIt),
+      state.funds?.devices?.filter(hasOwnOrders).map((other) => notice("info", t.regular.elsewhere(deviceName(other)))),
       state.standing.length > 0 && list(state.standing.map(orderRow)),
       link("newRegular", ".primary", icon("plus"), t.regular.make),
     ],
