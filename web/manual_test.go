@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
@@ -27,6 +28,9 @@ func TestLong_TheManualsImagesShowASaleAndTheConsole(t *testing.T) {
 		"Wen Hollis":  {To: bakery.key.Account, Amount: 4_80, Ref: "Seeded loaf"},
 	} {
 		payer := c.AddDevice(c.OpenAccount(name, 100_00).Account, "Phone", 50_00)
+		if bill.To == bakery.key.Account { // by its printed code, so that they are sales
+			bill.Ref = sales.WithTill(bill.Ref, c.Account(bill.To).Devices[0].Device)
+		}
 		fixture.Must(payer.Pay(bill))
 		c.Sync(payer)
 	}
