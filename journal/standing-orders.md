@@ -40,3 +40,10 @@ With 99 orders due, a sync took 0.98 s, and 0.16 s with none due (single runs at
 A sync compares hashes that its update has already, so with no change of orders it makes no further request. A change costs one. A device reads the lists only when a lost device's has changed, or its member has decided about one.
 
 **A mistake that was caught by reading:** the lists were first read through a function that returns the account whatever fails afterwards. A failed read would have passed for empty lists.
+
+These are single runs of `tallyline sync` against seven local nodes, on a busy machine.
+
+| Orders | With no change | Writing the list | Fetching a lost device's | Taking them all over |
+|---|---|---|---|---|
+| 1 | 0.07 s | 0.08 s | 0.10 s | 0.20 s |
+| 100 | 0.07 s | 0.12 s | 0.11 s | 0.21 s |
