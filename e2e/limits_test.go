@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,8 +15,9 @@ import (
 )
 
 var (
-	listedBug = regexp.MustCompile(`(?m)^- \*\*\[Bug (\d+)\]`)
-	markedBug = regexp.MustCompile(`knownbug\.Shown\(t, (\d+),`)
+	listedBug   = regexp.MustCompile(`(?m)^- \*\*\[Bug (\d+)\]`)
+	listedLimit = regexp.MustCompile(`(?m)^- \*\*\[Limit (\d+)\]`)
+	markedBug   = regexp.MustCompile(`knownbug\.Shown\(t, (\d+),`)
 )
 
 func bugsIn(path string, mention *regexp.Regexp) (numbers []string) {
@@ -25,16 +27,24 @@ func bugsIn(path string, mention *regexp.Regexp) (numbers []string) {
 	return numbers
 }
 
-func TestThePageOfLimitsListsEveryOpenBug(t *testing.T) {
-	var open []string
+// bugsWith returns the numbers of the journal's bugs that have a status.
+func bugsWith(status string) (numbers []string) {
 	for _, page := range fixture.Must(filepath.Glob("../journal/bugs/*.md")) {
-		if strings.HasPrefix(string(fixture.Must(os.ReadFile(page))), "Status: open") {
+		if strings.HasPrefix(string(fixture.Must(os.ReadFile(page))), "Status: "+status) {
 			number, _, _ := strings.Cut(filepath.Base(page), "-")
-			open = append(open, number)
+			numbers = append(numbers, number)
 		}
 	}
-	listed := bugsIn("../docs/limits.md", listedBug)
-	require.ElementsMatch(t, open, listed, "the open pages of journal/bugs, and the bugs in docs/limits.md")
+	return numbers
+}
+
+func TestThePageOfLimitsListsEveryOpenBug(t *testing.T) {
+	open, limits, earlier := bugsWith("open"), bugsWith("limit"), bugsWith("earlier release")
+	require.ElementsMatch(t, open, bugsIn("../docs/limits.md", listedBug), "the open pages of journal/bugs, and the bugs in docs/limits.md")
+	require.ElementsMatch(t, limits, bugsIn("../docs/limits.md", listedLimit), "the limits in journal/bugs, and those in docs/limits.md")
+	require.Subset(t, bugsIn("../README.md", regexp.MustCompile(`\((\d+)\)`)), open, "the README lacks an open bug")
+	require.Subset(t, bugsIn("../CHANGELOG.md", regexp.MustCompile(`\[bug (\d+)\]`)), earlier, "the changelog lacks a fault of an earlier release")
+	listed := slices.Concat(open, limits, earlier)
 
 	require.NoError(t, filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
@@ -44,7 +54,7 @@ func TestThePageOfLimitsListsEveryOpenBug(t *testing.T) {
 			return fs.SkipDir
 		}
 		if strings.HasSuffix(path, "_test.go") {
-			require.Subset(t, listed, bugsIn(path, markedBug), "%s marks a bug that docs/limits.md lacks", path)
+			require.Subset(t, listed, bugsIn(path, markedBug), "%s marks a bug that no document lists", path)
 		}
 		return nil
 	}))

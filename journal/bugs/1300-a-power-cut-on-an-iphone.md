@@ -1,4 +1,4 @@
-Status: open
+Status: limit
 
 Found by: a model, by reading.
 

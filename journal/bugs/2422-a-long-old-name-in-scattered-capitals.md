@@ -1,4 +1,4 @@
-Status: open
+Status: earlier release
 
 Found by: the model that fixed [2226](2226-an-old-name-in-other-capitals-pays-again.md).
 

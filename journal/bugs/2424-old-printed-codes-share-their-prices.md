@@ -1,4 +1,4 @@
-Status: open
+Status: earlier release
 
 Found by: the model that fixed [2019](2019-printed-codes-share-their-prices.md).
 

@@ -1,4 +1,4 @@
-Status: open
+Status: limit
 
 Found by: the model that built [vacant numbers](../vacant-numbers.md).
 

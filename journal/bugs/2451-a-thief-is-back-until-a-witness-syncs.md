@@ -1,4 +1,4 @@
-Status: open
+Status: limit
 
 Found by: the model that fixed [2071](2071-a-loss-revives-lost-devices.md).
 

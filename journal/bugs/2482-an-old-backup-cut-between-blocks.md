@@ -1,4 +1,4 @@
-Status: open
+Status: earlier release
 
 Found by: a model that tested the fix of bug 2300.
 

@@ -1,4 +1,4 @@
-Status: open
+Status: earlier release
 
 Found by: a model that tested the fix of [2203](2203-a-staff-till-reads-incoming-wages.md), with the real programs.
 

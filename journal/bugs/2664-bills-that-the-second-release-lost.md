@@ -1,4 +1,4 @@
-Status: open
+Status: earlier release
 
 Found by: a model that checked the device's storage against its promises.
 

@@ -1,4 +1,4 @@
-Status: open
+Status: limit
 
 Found by: the review of 13a9591.
 
