@@ -15,6 +15,8 @@ const (
 	refillGap, refillEvery = 2 * time.Second, 5 * time.Minute
 	// A device regains the bytes of a refill in under steadyGap. It slows to that pace once it is quickRefills ahead.
 	steadyGap, quickRefills = 6 * time.Second, 100
+	// Between two reads of the news, history has the line for about historyShare times as long as one took.
+	historyShare = 8
 	// askAgainAfter is for receipts that did not settle.
 	askAgainAfter = 15 * time.Second
 	// stepPatience is how long the committee may leave one step unanswered before the device is said to have no signal.
@@ -25,7 +27,7 @@ const (
 // KeepUp syncs until ctx ends: whenever wake says that the device has paid or taken a receipt, and now and then
 // for a refill and its standing orders. It calls synced after each try. The device can be used all the while.
 func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struct{}, synced func(error)) {
-	var soonest, routine time.Time
+	var soonest, routine, read time.Time
 	regained := time.Now() // when the budget will be whole
 	refillDue := func() time.Time {
 		if s, _ := a.Device.Status(); s.Saved > s.Confirmed { // a sync meets the same error
@@ -33,19 +35,26 @@ func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struc
 		}
 		return routine
 	}
+	refilled := func(client.Synced) {
+		ahead := max(0, time.Until(regained)) + steadyGap
+		regained = time.Now().Add(ahead)
+		soonest, routine = time.Now().Add(max(refillGap, ahead-quickRefills*steadyGap)), time.Now().Add(about(refillEvery))
+	}
 	for pause := readGap; ctx.Err() == nil; {
 		plan := client.PlanSync(a.Device, client.ForNews)
 		plan.Till, plan.ReceiptsOnly = true, time.Now().Before(refillDue())
+		plan.Refilled, plan.Awaited = refilled, func() bool { return time.Now().After(refillDue()) }
+		if s, _ := a.Device.Status(); plan.ReceiptsOnly && s.Waiting > 0 && time.Since(read) < longestRest {
+			plan.Lines = 0 // Hear fetches the lines that these receipts bring.
+		}
 		next := time.Now().Add(readGap)
 		step, cancel := client.Patiently(ctx, stepPatience)
 		r, err := a.Exchange(step, c, plan)
 		a.AfterSync(step, c, &r)
 		if cancel(); ctx.Err() != nil {
 			return
-		} else if synced(err); r.Refilled {
-			ahead := max(0, time.Until(regained)) + steadyGap
-			regained = time.Now().Add(ahead)
-			soonest, routine = time.Now().Add(max(refillGap, ahead-quickRefills*steadyGap)), time.Now().Add(about(refillEvery))
+		} else if synced(err); r.Account != nil {
+			read = time.Now()
 		}
 		if err != nil {
 			pause, routine = min(2*pause, longestRetry), time.Time{} // only a refill finds out that the ledger has been rolled back
@@ -66,7 +75,7 @@ func (a Account) KeepUp(ctx context.Context, c *client.Client, wake <-chan struc
 func (a Account) Hear(ctx context.Context, c *client.Client, heard func()) {
 	for pause := readGap; ctx.Err() == nil; {
 		next := time.Now().Add(readGap)
-		if err := a.hearOnce(ctx, c); err != nil {
+		if err := a.hearOnce(ctx, c, heard); err != nil {
 			pause = min(2*pause, longestRetry)
 			next = next.Add(about(pause)) // which has passed, if it waited in vain
 		} else {
@@ -77,8 +86,8 @@ func (a Account) Hear(ctx context.Context, c *client.Client, heard func()) {
 	}
 }
 
-// hearOnce fetches only one page of what the statement lacks, so that a long history holds up no news either.
-func (a Account) hearOnce(ctx context.Context, c *client.Client) error {
+// hearOnce fetches only a few pages of what the statement lacks, so that a long history holds up no news either.
+func (a Account) hearOnce(ctx context.Context, c *client.Client, heard func()) error {
 	known, err := a.Device.Statement()
 	if err == nil && !known.Lacks() && known.Behind == 0 {
 		wait, cancel := context.WithTimeout(ctx, longestRest)
@@ -87,11 +96,17 @@ func (a Account) hearOnce(ctx context.Context, c *client.Client) error {
 	}
 	ctx, cancel := client.Patiently(ctx, stepPatience)
 	defer cancel()
+	began := time.Now()
 	if err == nil {
 		err = c.ReadNews(ctx, a.Device)
 	}
-	if err == nil {
-		_, err = c.Fill(ctx, a.Device)
+	for until := time.Now().Add(min(historyShare*time.Since(began), stepPatience)); err == nil; heard() {
+		if _, err = c.Fill(ctx, a.Device); err == nil {
+			known, err = a.Device.Statement()
+		}
+		if !known.Lacks() || time.Now().After(until) {
+			break
+		}
 	}
 	return err
 }
