@@ -26,7 +26,7 @@ Each of the six was shown before it was fixed, and has a test. All but 3205 were
 | The wallet | Release 3's wallet was updated over a line that dropped, opened with no signal, and then synced four times while closed. This was in Chromium alone. | No payment was lost or doubled. |
 | Web addresses and certificates | The code was read, and the cases of 3008 and 3009 were run again. | Nothing was found. |
 
-Two wrong files are read by both builds. In one, a comma in a note moves a number with decimals under `amount`, as in `rate, 12.50,400.00`. The other has a second list beside the first, under unknown headings. A stated total refuses both.
+Two wrong files are read by both builds. In one, a comma in a note moves a number with decimals under `amount`, as in `rate, 12.50,400.00`. The other has a second list beside the first, under unknown headings. A stated total refuses both, and both now need one ([3206](bugs/3206-a-note-or-a-second-list-hid-an-amount.md)).
 
 ## The changed tests
 

@@ -39,6 +39,10 @@ func (t *Table) doubtCommas(row Row, typed string) {
 			continue
 		}
 		moves := place+1 < len(row.Cells) && isAmount(row.Cells[place+1])
+		// A comma in a note has a space after it, as no spreadsheet's separator does.
+		if moves && place > 0 && *doubt == nil && strings.Contains(typed, row.Cells[place-1]+", "+row.Cells[place]+","+row.Cells[place+1]) {
+			*doubt = Refuse(row.Line, "%.40s, %s could be one cell or two", row.Cells[place-1], row.Cells[place])
+		}
 		for at := first; at <= place && at+1 < len(row.Cells) && *doubt == nil; at++ {
 			own, cell, next := t.columnAt(at), row.Cells[at], row.Cells[at+1]
 			if c := t.columnAt(at + 1); c.Account || c.Keys { // The end of an amount is neither, and is refused there.
@@ -95,7 +99,8 @@ func (t *Table) doubtTitle(top string) {
 func (t *Table) doubtAccounts(row Row, typed string) {
 	hasLines := strings.Contains(strings.Trim(typed, "\n"), "\n")
 	for at, cell := range row.Cells {
-		if (t.beside[at] || hasLines && !t.columnAt(at).Account) && t.hasAccount(cell) {
+		paired := t.columnAt(at).Name == "" && isAccount(cell) && slices.ContainsFunc(row.Cells[at+1:], isAmount) && t.places[t.columns[1].Name] < at
+		if (t.beside[at] || paired || hasLines && !t.columnAt(at).Account) && t.hasAccount(cell) {
 			t.doubtf(row.Line, "the account in %.40q may belong to a row of its own", cell)
 		}
 	}

@@ -237,3 +237,25 @@ func TestASpreadsheetReadsEachCellAsItWasMeant(t *testing.T) {
 	require.Equal(t, "\ufeffa,b\n2027-01-08T20:30:00-05:00,2027-01-08,\n-7.25,#4:1,\n"+`'-7+1,eggs;'=1+1,"a;' ""@b",eggs; milk,a-b`+"\n", text.String())
 	require.Equal(t, protocol.SpendID{Device: 4, Seq: 1}, fixture.Must(protocol.ParseSpend("#4:1")))
 }
+
+func TestAnAmountThatANoteOrASecondListCouldHideNeedsTheTotal(t *testing.T) {
+	each := func(file, total string) error {
+		source := fixture.Must(table.Open([]byte(file), table.Column{Name: "account", Needed: true, Account: true}, table.Column{Name: "amount", Needed: true, Amount: true}))
+		return source.Each(total, func(table.Row) error { return nil })
+	}
+	for _, file := range []string{
+		"account,note,amount,hours\n10000119,rate, 12.50,400.00",
+		"account;amount;who else;how much\n10000119;12.50;10000216;400.00",
+	} {
+		fixture.WantCode(t, each(file, ""), table.TotalNeeded)
+		fixture.WantCode(t, each(file, "400"), table.BadCSV)
+		require.NoError(t, each(file, "12.50"))
+	}
+	for _, file := range []string{
+		"account,note,amount,hours\n10000119,rate,12.50,40",
+		"account, note, amount, hours\n10000119, rate, 12.50, 40",
+		"account;amount;clerk\n10000119;12.50;10000216",
+	} {
+		require.NoError(t, each(file, ""), file)
+	}
+}
