@@ -46,6 +46,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Scans that finish](scanning.md) | A long receipt is shown as changing QR codes, and any few of them are enough. Our own code finds them in the picture, since the Go library stalled one sale in sixteen. |
 | [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |
 | [The wallet's download](the-wallets-download.md) | Fetch the whole program, and go on in pieces after a break. The service worker runs it when signal returns. |
+| [A review of version 4](review-of-version-4.md) | Each doubt in a table needs a figure that covers it. |
 | [Keys](keys.md) | Encrypt the records from the first, and seal their key to the lock and to the recovery sheet. An invitation can give one order. |
 | [The bookkeeper](bookkeeper.md) | One more key reads an account, and is no device. A statement's dates are those of confirmation, and its cursor is a height and a count. |
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
@@ -147,6 +148,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The stewards' inbox](inbox.md) | The ledger gathers signatures and notes results, but an order is still submitted as before. |
 | [Reports](reports.md) | A report scans the accounts, 25,000 at a time. There is no index for each sync to update. |
 | [Changing what answers say](truthful-screens.md) | Work it out from what is told, else ask a new question, and change an answer only under new rules. |
+| [Paying a request once](paying-once.md) | A payer with signal pledges a request at the ledger, and always hands its payment over. |
+| [One way to the committee](one-way-to-the-committee.md) | Whatever a device asks for, it then does what a sync would with the answers. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [The review of the table of sales](review-of-the-table-of-sales.md) | What a second reader found in the migration, the names of payments and damaged files. |
@@ -164,6 +167,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The main job under faults](the-main-job-under-faults.md) | The whole burst and three tenths of the federation, with one node dead and one lying. |
 | [Weakened promises](weakened-promises.md) | Where the documents of release 2.0.0 had a caveat in place of a fix. |
 | [The limits, read again](limits-read-again.md) | What each argument that no fix is possible proves, and what it leaves out. |
+| [What a refund means](what-a-refund-means.md) | Why a refund says whether it is a discount, in place of a guess from clocks. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
 | [Earlier bugs](bugs.md) | What the tests found, how, and the fix. |

@@ -26,9 +26,9 @@ func payCommand() *cobra.Command {
 		Short: "Pay from this device's grant, and show the receipt",
 		Long: `Pay from this device's grant, and show the receipt. It uses the network only with
 --name, with --fetch if the payment does not fit, or for a request that is to be paid
-once: if there is signal, it asks whether that is paid already, and has the payment
-confirmed at once if another device could pay it too. It spends about a second on that
-at most, unless the request is a link, or you give --timeout without --fetch or --name.
+once: if there is signal, it makes sure that no other device pays that too, and has
+the payment confirmed at once. It spends about two seconds on that at most,
+unless the request is a link, or you give --timeout without --fetch or --name.
 
 The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.
@@ -53,6 +53,8 @@ only if the rows add up to that; a file that could be read in two ways needs it.
 	// --part lets several devices share a bill that none can pay alone. It is off so that no bill is underpaid by mistake. Turn it
 	// on when the grant is too small and there is no signal. Its gain was not measured (journal/fewer-cases.md, "Parts").
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
+	// --anyway is for a request that is held by a device which cannot sync. It is off because that device may have paid (journal/paying-once.md).
+	anyway := cmd.Flags().Bool("anyway", false, "pay a request even if another of the account's devices has begun to")
 	cmd.Flags().String("name", "", "pay only if the committee says that the account has this `NAME`; it needs signal")
 	payer := payFlags(cmd)
 	file := cmd.Flags().String("batch", "", "pay each row of this CSV `FILE`")
@@ -83,6 +85,7 @@ only if the rows add up to that; a file that could be read in two ways needs it.
 			}
 			payer.ask(d)
 			bill = payer.request
+			bill.Anyway = *anyway
 			if bill.Amount, err = amountToPay(bill, args, *part); err != nil {
 				return bill, err
 			}
@@ -253,8 +256,8 @@ func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Dr
 		}
 		return saved.Fetched, err
 	})
-	if err == nil && p.answered && !p.fetch { // Pay had no client with which to do this
-		err = p.tell(d, &saved.Paid)
+	if code := protocol.CodeOf(err); code == protocol.Pledged || code == protocol.Unavailable && saved.ID == "" && bill.Afar {
+		err = cli.Errorf(code, "%v; if you are sure that no other device has paid, add --anyway", err)
 	}
 	if err != nil && saved.ID != "" {
 		err = verdict{err}
@@ -299,29 +302,39 @@ func (p paid) Text(w io.Writer) {
 
 func refundCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "refund --device DIR DEVICE:SEQ [AMOUNT]",
+		Use:   "refund --device DIR [--discount] DEVICE:SEQ [AMOUNT]",
 		Short: "Pay back a payment to this account",
 		Long: `Pay back a payment to this account, in full or in part.
 
 A refund is a payment of its own that names the original. The device must have
 its receipt, or have synced since it was confirmed.
 
+A bill asks again for a part that is paid back, unless the refund is a discount.
+It is one if you give --discount, or if this device knows that the bill is paid.
+
 Only one device may refund a payment: the one whose request it answers. If it
 answers none, or that device cannot pay, it is the account's oldest that can.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	payer := payFlags(cmd)
+	discount := cmd.Flags().Bool("discount", false, "say that the amount need not be paid again, even if its bill is not paid yet")
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
 		original, err := parseSpend(args[0])
 		if err != nil {
 			return nil, err
 		}
-		return payer.pay(d, []any{original}, args[1:], func() (member.Draft, error) {
+		what := []any{original}
+		if *discount {
+			what = append(what, "discount")
+		}
+		return payer.pay(d, what, args[1:], func() (member.Draft, error) {
 			amount, err := typedAmount(args)
 			if err != nil {
 				return member.Draft{}, err
 			}
-			return member.Account{Device: d}.DraftRefundAs(device.Name{Text: payer.id}, original, amount)
+			draft, err := member.Account{Device: d}.DraftRefundAs(device.Name{Text: payer.id}, original, amount)
+			draft.Discount = *discount
+			return draft, err
 		})
 	})
 }
@@ -334,7 +347,7 @@ type receipt struct {
 func receiptCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "receipt --device DIR SEQ",
-		Short: "Show the receipt of an unconfirmed payment again",
+		Short: "Show the receipt of an unconfirmed payment, or of the last request paid",
 		Args:  cobra.ExactArgs(1),
 	}
 	show := qrFlags(cmd)
@@ -344,7 +357,9 @@ func receiptCommand() *cobra.Command {
 			return nil, cli.Usagef("%q is not an entry's number; `tallyline payments` lists them", args[0])
 		}
 		text, err := d.Receipt(seq)
-		if err != nil {
+		if kept := d.LastReceipt(seq); kept != "" && protocol.CodeOf(err) == protocol.AlreadyConfirmed {
+			text = kept
+		} else if err != nil {
 			return nil, err
 		}
 		drawn, err := show.draw(text)

@@ -3,7 +3,7 @@
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
+import { choices, facts, field, link, list, notice, row, section } from "../../common/widgets.js";
 import { dated, moment, money, time, typed } from "../format.js";
 import { t } from "../language.js";
 import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf, noteField, screenName } from "../parts.js";
@@ -84,10 +84,11 @@ function details(draft) {
 export const refund = aboutPayment((original, signal) => {
   const { id } = original;
   if (!original.refundable) return pay(id, signal);
-  const submit = async ({ amount }) => present(confirm, await call("draftRefund", { id, amount }));
+  const submit = async ({ amount, discount }) => present(confirm, { ...(await call("draftRefund", { id, amount })), discount: Boolean(discount) });
   const fields = [
     payee({ account: original.other }),
     amountField(t.amount, { required: true, value: typed(original.refundable), hint: t.pay.refundUpTo(money(original.refundable)) }),
+    original.request && choices(t.pay.refundOfSale, "checkbox", [{ name: "discount", ...t.pay.discount }]),
   ];
   return { title: t.payment.refund, back: `payment/${id}`, body: form({ fields, label: t.next, submit }) };
 });
@@ -116,6 +117,7 @@ function confirm(draft, signal) {
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
       withNameCheck(payee(draft), draft.account, draft.form?.entered.expected),
       draft.unheard && notice("warn", t.bills.unheard(dated(draft.made))),
+      draft.anyway && h("div", { role: "alert" }, notice("warn", t.pay.beingPaid)),
       draft.repeats && repeatQuestion(draft),
       draft.earlier > 0 && notice("info", t.pay.earlier(money(draft.earlier))),
       draft.most > draft.amount && notice("info", draft.reference ? t.pay.rest(money(draft.most - draft.amount)) : t.pay.ownCount(money(draft.most))),
@@ -134,7 +136,7 @@ const repeatQuestion = ({ amount, repeats }) => [
   link(`payment/${repeats.id}`, ".primary", t.pay.seeThat),
 ];
 
-function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(money(draft.amount)), style = draft.repeats ? "" : undefined) {
+function payButton(draft, label = (draft.repeats ? t.pay.again : draft.anyway ? t.pay.anyway : t.pay.confirm)(money(draft.amount)), style = draft.repeats || draft.anyway ? "" : undefined) {
   const progress = h("div", { role: "status" });
   const attempt = crypto.randomUUID();
   const submit = async () => {
@@ -153,6 +155,7 @@ function payButton(draft, label = (draft.repeats ? t.pay.again : t.pay.confirm)(
       if (!progress.isConnected) return; // it was called off
       if (error.code === "seems_repeated") return present(confirm, { ...draft, repeats: await call("repeats", draft) });
       if (draft.request && ["ask_again", "already_paid"].includes(error.code)) return read(draft.request).then((now) => progress.isConnected && offer(now));
+      if (draft.request && ["pledged", "unavailable"].includes(error.code)) return present(confirm, { ...draft, anyway: true });
       if (!["over_grant", "grant_expired"].includes(error.code)) throw error;
       present(confirm, { ...draft, tried: true }); // the rest could not be fetched
     } finally {
