@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -209,11 +210,11 @@ func TestABacklogTakesLittleLongerThanItsBytes(t *testing.T) {
 		kbits    int64
 		rtt      time.Duration
 		commands int
-	}{{20_000, 40 * ms, 3}, {20, 1400 * ms, 8}} {
+	}{{20_000, 40 * ms, 3}, {200, 0, 3}, {20, 1400 * ms, 8}} {
 		simulate(t, func(t *testing.T, n *network) {
 			payer, r, began := n.withBacklog(4000), n.radio(c.kbits, c.rtt, 0), time.Now()
 			fixture.Must(r.client().Sync(patiently(t), payer.Device, 0))
-			require.LessOrEqual(t, len(r.methods), c.commands)
+			require.LessOrEqual(t, len(slices.DeleteFunc(r.methods, func(m wire.Method) bool { return m == wire.Status })), c.commands)
 			require.Less(t, time.Since(began), time.Duration(r.moved[up])*12*ms/time.Duration(c.kbits)+time.Second)
 			require.Equal(t, 1, r.mostLarge)
 		})

@@ -67,6 +67,24 @@ func TestAShopSellsPaysAndRefundsThroughItsService(t *testing.T) {
 	w.check(s.process.Wait())
 }
 
+func TestARefundOfAPartIsAskedForAgainUnlessItIsADiscount(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "100", "till")
+	w.member("farm", "100", "phone")
+	s := w.service("")
+	bill := s.ask("POST /v1/bills", `{"id": "a", "amount": 1000}`)
+	w.says(w.text("receive --device till %s", w.do("pay --device phone %s 6 --part", bill.Request).Receipt), "6.00 of 10.00")
+	part := s.ask("GET /v1/bills/a", "").Payments[0].ID
+	due := func(want int) { w.equal("what is due", s.ask("GET /v1/bills/a", "").Due, want) }
+	w.do("refund --device till %s 1 --discount", part)
+	due(4_00)
+	s.ask("POST /v1/refunds", `{"id": "off", "payment": %q, "amount": 100, "discount": true}`, part)
+	due(4_00)
+	w.refused("name_used", "refund --device till %s 1 --id off", part)
+	w.do("refund --device till %s 1", part)
+	due(5_00)
+}
+
 func TestTheServiceRefusesBadCallsAndPaysNothing(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "100", "till")
@@ -247,7 +265,7 @@ func TestWebhooksAreSentUntilTheyAreTakenAndInOrder(t *testing.T) {
 	const both = "bill.accepted bill.confirmed"
 	for _, id := range []string{"a", "b"} {
 		bill := s.ask("POST /v1/bills", `{"id": %q, "amount": 100}`, id)
-		s.ask("POST /v1/receipts", `{"receipt": %q}`, w.do("pay --device phone %s", bill.Request).Receipt)
+		s.ask("POST /v1/receipts", `{"receipt": %q}`, w.do("pay --device phone %s"+noSignal, bill.Request).Receipt)
 	}
 	w.eventually("the other bill's events, and a second try", func() bool { return h.of("b") == both && h.refused.Load() > 1 })
 	late := s.ask("POST /v1/bills", `{"id": "c", "amount": 100}`)
@@ -319,7 +337,7 @@ func TestLong_AServiceThatIsKilledAgainAndAgainLosesNothingAndPaysNobodyTwice(t 
 			defer busy.Add(-1)
 			for i := range each {
 				id := fmt.Sprint(c*each + i)
-				receipt := w.try("pay --device %s %s", phone, insist("POST /v1/bills", `{"id": %q, "amount": 300}`, id).Request).Receipt
+				receipt := w.try("pay --device %s %s"+noSignal, phone, insist("POST /v1/bills", `{"id": %q, "amount": 300}`, id).Request).Receipt
 				if i%3 == 0 {
 					w.try("sync --device %s", phone)
 				}
@@ -380,8 +398,8 @@ func TestTheExampleShopPacksWhatIsPaid(t *testing.T) {
 		link := html.UnescapeString(regexp.MustCompile(`href="(http[^"]*)"`).FindStringSubmatch(page)[1])
 		if hasSignal {
 			w.do("pay --device phone %s", link)
-		} else { // a plain request is paid with no network
-			paid := w.do("pay --device phone %s", s.ask("GET /v1/bills/"+path.Base(order), "").Request)
+		} else {
+			paid := w.do("pay --device phone %s"+noSignal, s.ask("GET /v1/bills/"+path.Base(order), "").Request)
 			open(http.PostForm(order, url.Values{"receipt": {paid.Receipt}}))
 		}
 		w.eventually("the slip", func() bool { text, _ := os.ReadFile(w.path(slip)); return strings.Contains(string(text), item) })

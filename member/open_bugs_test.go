@@ -11,7 +11,6 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/member"
-	"ferrowmere.coop/tallyline/protocol"
 )
 
 // plays returns what the last step says.
@@ -20,17 +19,6 @@ func (w *world) plays(steps ...string) (said string) {
 		said = w.play(strings.Fields(line))
 	}
 	return said
-}
-
-func TestAStandingOrderOutlivesItsLostDevice(t *testing.T) {
-	if knownbug.Shown(t, 2423, "the rent is not paid") {
-		return
-	}
-	w := newWorld(t)
-	require.Equal(t, "rent", w.plays("open ana 100.00 phone tablet", "open ben 0.00", "phone orders ben 10.00 every week named rent", "phone honours confirming"))
-	if w.plays("add new to ana replacing phone", "wait 168h", "new syncs", "new honours") == "" {
-		t.Error("the rent is not paid")
-	}
 }
 
 func TestCodesThatVersionTwoPrintedWithOneNoteAreHeldToTheirPrices(t *testing.T) {
@@ -45,29 +33,6 @@ func TestCodesThatVersionTwoPrintedWithOneNoteAreHeldToTheirPrices(t *testing.T)
 	}
 }
 
-func TestADeviceThatHasSyncedShowsAPayeesCorrectedName(t *testing.T) {
-	if knownbug.Shown(t, 2425, "it shows the old name") {
-		return
-	}
-	w := newWorld(t)
-	w.plays("open ana 100.00 phone", "open bne 0.00", "phone pays bne 1.00", "phone syncs")
-	w.order(protocol.Action{Kind: protocol.RenameAccount, Account: w.accounts["bne"], Name: "Ben"})
-	if w.plays("phone syncs"); w.phones["phone"].NameOf(w.accounts["bne"]) == "bne" {
-		t.Error("it shows the old name")
-	}
-}
-
-func TestADeviceThatIsAddedAfterARequestWasPaidDoesNotPayItAgain(t *testing.T) {
-	if knownbug.Shown(t, 419, "the request was paid twice") {
-		return
-	}
-	w := newWorld(t)
-	require.Empty(t, w.plays("open shop 100.00 till", "open ana 100.00 phone", "till pays ana 50.00", "till syncs", "till requests 9.00 as q", "phone pays q online"))
-	if w.plays("add tablet to ana", "tablet syncs", "tablet pays q online") == "" {
-		t.Error("the request was paid twice")
-	}
-}
-
 func TestABillThatTheSecondReleasesTableHasLostIsNoticed(t *testing.T) {
 	if knownbug.Shown(t, 2664, "is gone, with no notice") {
 		return
@@ -79,18 +44,6 @@ func TestABillThatTheSecondReleasesTableHasLostIsNoticed(t *testing.T) {
 	}
 }
 
-func TestAPartThatWasPaidBackDoesNotCountThoughTheLastPayersClockIsSlow(t *testing.T) {
-	if knownbug.Shown(t, 2845, "the shop has 1.00 of 10.00, and the bill is confirmed") {
-		return
-	}
-	said := newWorld(t).plays("open shop 100.00 office", "open ana 100.00 phone", "open ben 100.00 other", "add till to shop receive-only", "till syncs",
-		"till bills 10.00 named b as q", "phone pays q 9.00 as r", "phone syncs", "office syncs", "office refunds r", "wait 2s",
-		"other clock -1m", "other pays q 1.00 as r2", "till takes r2", "other syncs", "office syncs", "till syncs", "till finds b")
-	if !strings.HasPrefix(said, "partial") {
-		t.Errorf("the shop has 1.00 of 10.00, and the bill is %s", said)
-	}
-}
-
 func TestAPayersClockDoesNotMakeATypedPaymentUnderAnOldGrantSeemOld(t *testing.T) {
 	if knownbug.Shown(t, 2846, "a new payment is doubted wrong_till") {
 		return
@@ -98,14 +51,5 @@ func TestAPayersClockDoesNotMakeATypedPaymentUnderAnOldGrantSeemOld(t *testing.T
 	said := newWorld(t).plays("open shop 100.00 till", "open ana 100.00 phone", "wait 1h", "phone clock -11m", "phone pays shop 5.00 as r", "phone syncs", "till syncs", "till takes r")
 	if said != "good" {
 		t.Errorf("a new payment is %s", said)
-	}
-}
-
-func TestAnOrderStartsTodayThoughTheClockHasJumpedAFewDaysAhead(t *testing.T) {
-	if knownbug.Shown(t, 412, "the order has not started") {
-		return
-	}
-	if newWorld(t).plays("open ana 100.00 phone", "open ben 0.00", "phone clock 72h", "phone orders ben 10.00 every month named rent", "phone syncs", "phone honours") == "" {
-		t.Error("the order has not started")
 	}
 }

@@ -159,7 +159,7 @@ func TestLong_TheWholeHistoryIsSearchedAndExportedWithNoSignal(t *testing.T) {
 	c.Sync(jose)
 	const more = protocol.MaxPage + 450
 	for i := range more {
-		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10, Ref: fmt.Sprint("Bun ", i)}))
+		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10, Ref: fmt.Sprint("Bun ", i, " @till1")}))
 	}
 	c.Sync(tom)
 
@@ -196,21 +196,21 @@ func TestLong_ThePadsTakingsAreTodays(t *testing.T) {
 	stall.phone.AtMidday()
 	require.Contains(t, []string{"12", "13"}, stall.Eval(`() => new Date().getHours()`))
 	const syncNow = `async () => { await (await import("/wallet/sync.js")).sync({ read: true }) }`
-	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 26_50}))
+	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 26_50, Ref: "@till1"}))
 	c.Sync(tom)
 	stall.Eval(syncNow)
 	stall.Press("Get paid")
 	stall.See("26.50")
 
-	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10_00}))
+	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10_00, Ref: "@till1"}))
 	c.Sync(tom)
 	stall.Eval(syncNow)
 	stall.See("36.50")
+	stall.phone.SetOnline(false) // so that no sync draws it again
 	stall.Eval(`() => {
 		const Then = Date, later = () => Then.now() + 24 * 60 * 60 * 1000;
 		window.Date = class extends Then { constructor(ms = later()) { super(ms); } static now() { return later(); } };
 	}`)
-	stall.Eval(syncNow)
 	stall.Until("the next morning's takings", `() => document.querySelector(".today .figure").innerText === "0.00"`)
 }
 
@@ -237,6 +237,27 @@ func TestLong_ABillIsCalledPaidInFullOnlyOnce(t *testing.T) {
 	shows(large, "bad", "Not a new payment", "49.99")
 	shows(pay(1, ref), "warn", "That bill was already paid", "+0.01")
 	shows(pay(1, sales.FirstRef(ref)+"/50.02"), "good", "This payment is good", "+0.01")
+}
+
+func TestLong_ARefundSaysThatItIsADiscountOnlyIfItsBoxIsTicked(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.Press("Get paid", "8", "Show my request")
+	paid := fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))))
+	c.Sync(tom)
+	stall.See("This payment is good")
+	stall.Press("Done")
+	for amount, mark := range map[string]string{"1.00": protocol.OfASale, "2.00": protocol.OfAPaidBill} {
+		stall.Eval(`(id) => { location.hash = "refund/" + id }`, fmt.Sprint(tom.Identity().Device, ":", paid.Seq))
+		stall.See("The refund is a discount")
+		if stall.Type("Amount", amount); mark == protocol.OfAPaidBill {
+			stall.Eval(`() => document.querySelector("[name=discount]").click()`)
+		}
+		stall.Press("Continue", "Pay "+amount)
+		require.Equal(t, mark, fixture.Must(device.ParseReceipt(stall.shownCode())).Payment.Entry.Ref)
+		stall.Press("Done")
+	}
 }
 
 func TestLong_ARefundsReceiptDoesNotLookLikeASale(t *testing.T) {
