@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -121,7 +122,7 @@ func TestNoPageOfHistoryBeginsWhileARefillIsOut(t *testing.T) {
 		s := newStall(n)
 		s.sell(20)
 		require.NoError(t, s.refresh(10))
-		line, c := n.narrowTo(1 << 20)
+		_, c := n.narrowTo(1 << 20)
 		n.set(manner{delay: 2 * time.Second}, all...)
 		var jobs sync.WaitGroup
 		var refilled, filled time.Time
@@ -129,7 +130,7 @@ func TestNoPageOfHistoryBeginsWhileARefillIsOut(t *testing.T) {
 		synctest.Wait()
 		jobs.Go(func() { fixture.Must(c.Fill(n.soon(), s.Device)); filled = time.Now() })
 		jobs.Wait()
-		require.NotEmpty(t, line.queries)
+		require.Len(t, s.lines(), 20)
 		require.GreaterOrEqual(t, filled.Sub(refilled), 2*time.Second)
 	})
 }
@@ -148,4 +149,24 @@ func TestHandInsGiveWayToASyncThatIsWaitingUnlessTheyAreUrgent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABatchOfHandInsIsDroppedForASyncThatBeginsToWait(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		shop := n.newMember(0)
+		n.takeFrom(shop, 150, 1)
+		_, c := n.narrowTo(1 << 20)
+		var waiting atomic.Bool
+		plan, batches := Plan{Awaited: waiting.Load}, 0
+		plan.Behind = func(device.Status) {
+			if batches++; batches == 2 {
+				n.set(silent, all...)
+				waiting.Store(true)
+			}
+		}
+		r := fixture.Must(c.Exchange(n.soon(), shop.Device, plan))
+		require.Equal(t, []int{2, 150}, []int{batches, len(r.Paid) + r.Waiting})
+		n.set(manner{}, all...)
+		require.Len(t, fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{})).Paid, r.Waiting)
+	})
 }
