@@ -151,6 +151,14 @@ func TestHandInsGiveWayToASyncThatIsWaitingUnlessTheyAreUrgent(t *testing.T) {
 	}
 }
 
+func TestASyncThatATimerBeganGivesWayBeforeItHandsInAnything(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.newMember(0)
+	n.takeFrom(shop, 1, 1)
+	r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Why: Returning, Awaited: func() bool { return true }}))
+	require.Equal(t, []int{0, 1}, []int{r.HandedIn, r.Waiting})
+}
+
 func TestABatchOfHandInsIsDroppedForASyncThatBeginsToWait(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		shop := n.newMember(0)
