@@ -85,7 +85,7 @@ func TestAWalletOnASlowLinkStillPaysALinkOnce(t *testing.T) {
 		link := n.member().linkFor("9")
 		for _, p := range []*phone{ada, spare} {
 			p.use(func(deliver func()) error {
-				time.Sleep(2500 * time.Millisecond)
+				time.Sleep(5 * time.Second)
 				deliver()
 				return nil
 			})
