@@ -323,3 +323,26 @@ func TestABrowserThatKnowsItsLineSendsNoEmptyCall(t *testing.T) {
 		require.Equal(t, 1, calls)
 	})
 }
+
+func TestASlowBrowserWithNoSignalSoonSaysSo(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, experience := n.newMember(100), new(Experience)
+		fixture.Must(New(n.Founding, n, Options{Experience: experience}).Exchange(n.soon(), payer.Device, Plan{}))
+		browser := wire.NewBrowser(func(ctx context.Context, _ protocol.Node, request []byte) (io.ReadCloser, error) {
+			if len(request) > 0 { // as if it had taken so long to sign
+				time.Sleep(100 * ms)
+			}
+			return nil, errCut
+		}, "")
+		ctx, giveUp := context.WithCancel(n.soon())
+		began, options := time.Now(), Options{Handshake: 50 * ms, Cold: browser.Cold, Experience: experience}
+		options.Waiting = func(trouble Trouble) {
+			if trouble == Unreachable {
+				giveUp()
+			}
+		}
+		_, err := New(n.Founding, browser, options).Exchange(ctx, payer.Device, Plan{})
+		require.Error(t, err)
+		require.Less(t, time.Since(began), time.Second)
+	})
+}

@@ -20,7 +20,31 @@ A wallet's routine sync took five round trips: TCP, TLS, an empty call, the sync
 
 ## Measurements
 
-MEASUREMENTS
+`make bench BENCH=lines` runs [`bench/lines.py`](../bench/lines.py). These runs shared a 32-core machine whose load average was from 130 to 200, which lengthened the slowest syncs.
+The old and new builds ran in turn. The new one also has the changes to history. No sync was cut off, and no promise was broken.
+
+| 400 wallets, with about 25 payments and 25 receipts each. Informed at p99, in seconds | Target | 00f66016 | Now | Without rule 4 | Without rule 5 |
+|---|---|---|---|---|---|
+| 3G, with a dead node and a slow liar | 3 | 3.75, 3.73, 3.86 | 2.86, 2.81, **3.08** | 3.09 | 3.44 |
+| 3G, with a dead node and one that answers junk | 3 | 3.77, 3.61, 3.78 | 2.88, 2.69, **3.39** | 2.85 | 3.35 |
+| 2G | 15 | 17.1, 17.0, 16.8 | 11.5, 12.5, 11.8 | 13.5 | 13.8 |
+| kB for a sync on 2G | 20 | 17.2 | 10.5 | 11.0 | 11.2 |
+
+The third runs, which missed, were made when the machine was busiest. The margin on 3G is small in any case, since a device that meets both bad nodes needs 2.9 s.
+At a lighter load, the median on 3G fell from 1.84 to 1.20 s.
+
+| The command line, one run each | 00f66016 | Now | The rule |
+|---|---|---|---|
+| 10,000 payments at 56 kbit/s, cut every 6 s | none got through | 96 s, and 419 kB | 1 |
+| 10,000 payments on 2G, without losses | none, when the command timed out | 152 s and 293 kB, which is 1.36 times what the bytes need | 1 and 3 |
+| 3,000 payments at 200 kbit/s, with no delay | 144 kB | 86 kB | 2 |
+| A sync of 50 payments on 3G; on 2G | 1.51; 8.4 s | 1.07; 6.9 s | 4 |
+| 10,000 lines of history at 56 kbit/s, cut every 6 s | not run | 32 s | |
+
+`busy-shop.json` gave a till's refill in **4.4 s** at p99, against a target of 3, with 1.2 MB down. That was one run, at a load of 170.
+
+The burst could not be run at its true rate. With `reconnect.json --scale 0.005 --time-scale 0.04`, three runs of each gave a p99 wait of 3.34, 0.85 and 0.62 s before, and 0.80, 0.62 and 0.56 s now.
+A node took 4.9, 6.2 and 6.7 s of CPU before, and 6.2, 6.2 and 7.2 s now, which that machine could not tell apart. In a rush a node passes the question over, so a device sends up to a kilobyte in vain.
 
 ## What we did not choose
 
@@ -37,11 +61,13 @@ None of these was built, so they have no numbers.
 
 - We let a client take its own first handshake for the line's usual one. In a crowd that handshake is the queue, and the client then stopped racing nodes. It now believes that only once the line has cut a call.
 - We gauged a pooled connection with a status, as if it were as long as a handshake. It has a quarter of the bytes, so a line that had slowed down was still sent a copy.
+- We gauged a line by a handshake's bytes alone. A near line of 200 kbit/s then looked quick, and 3,000 payments still took 149 kB. The time that the handshake spends waiting now counts too.
+- A browser first sent every try without an empty call. With no signal, the time that it took to sign each one could pass for a full node hanging up, and the wallet would rest instead of saying "No signal". It goes back to empty calls once f nodes are out of reach.
 - Calling f more nodes at once was meant to save round trips. On 2G their handshakes only queue behind one another, so nodes are tried one at a time there.
 
 ## What stays
 
-- On 2G a device that first meets a lying node cannot be informed in 15 s, since one try takes over 7.
+- On 2G a device that first meets a lying node cannot be informed in 15 s, since one try takes over 7. With a dead node and a liar, an early build took 21 to 27 s at p99.
 - Nothing shows how far an upload has got. If the gauge is wrong, a second copy shares the line, and the first goes on.
 - One hand-in cannot be cut. It has up to 501 entries, and needs a spell that is long enough for them.
 - The ledger's [budget for very long logs](../docs/protocol.md#budgets) takes only full segments. A device that has used up its own 2 MiB therefore sends full ones, whatever its line.
