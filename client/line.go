@@ -36,10 +36,21 @@ type line struct {
 	mu        sync.Mutex
 	handshake time.Duration // the one that the estimate began from
 	step      int
-	drops     bool // it has cut a call off
+	dropped   time.Time // when it last cut a call off
 }
 
 func (c *Client) line() *line { return &c.options.Experience.line }
+
+// lately reports whether the line has cut a call off in the last minute.
+func (l *line) lately() bool { return time.Since(l.dropped) < time.Minute }
+
+// lineDrops is that too, for a caller without the lock.
+func (c *Client) lineDrops() bool {
+	l := c.line()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lately()
+}
 
 // usualHandshake is how long connecting takes on this line, or 0. A client that was told nothing has only its own
 // handshakes to go by, which may have been slow for a crowd. It takes them for the line's once that has cut a call.
@@ -47,7 +58,7 @@ func (c *Client) usualHandshake() time.Duration {
 	l := c.line()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c.options.Handshake == 0 && l.drops {
+	if c.options.Handshake == 0 && l.lately() {
 		return min(l.handshake, slowestHandshake)
 	}
 	return min(c.options.Handshake, slowestHandshake)
@@ -78,6 +89,16 @@ func Sized(ctx context.Context, bytes int) context.Context {
 	return context.WithValue(ctx, sizedKey{}, bytes)
 }
 
+// isBulky reports whether a kind of query has pages that can run to megabytes.
+func isBulky(kind protocol.QueryKind) bool {
+	switch kind {
+	case protocol.QueryStatement, protocol.QueryJournal, protocol.QueryReport, protocol.QueryAccounts,
+		protocol.QueryBalances, protocol.QueryPastBalances, protocol.QueryInbox, protocol.QueryProof:
+		return true
+	}
+	return false
+}
+
 // outgrows reports whether a question was planned for a good deal more than a step is now.
 func (c *Client) outgrows(ctx context.Context) bool {
 	planned, _ := ctx.Value(sizedKey{}).(int)
@@ -92,7 +113,11 @@ func timeFor(bytes int, handshake time.Duration) time.Duration {
 	return min(handshake*time.Duration(bytes)/handshakeBytes, slowestByte*time.Duration(bytes))
 }
 
-func (l *line) stepTime() time.Duration { return min(max(3*l.handshake, shortestStep), longestStep) }
+func (l *line) stepTime() time.Duration { return stepTimeFor(l.handshake) }
+
+func stepTimeFor(handshake time.Duration) time.Duration {
+	return min(max(3*handshake, shortestStep), longestStep)
+}
 
 // shook starts the estimate afresh if a handshake shows another line than before. The first may have
 // waited in a node's queue, so the best that the device has timed counts instead, unless that is 0.
@@ -112,8 +137,12 @@ func (l *line) shook(handshake, best time.Duration) {
 func (l *line) carried(bytes int, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	aim := l.stepTime()
+	if l.lately() { // The shorter a step, the less of a spell is lost with it.
+		aim /= 3
+	}
 	if l.step != 0 {
-		l.step = min(max(l.step, int(time.Duration(bytes)*l.stepTime()/max(took, l.stepTime()/2))), MostStep)
+		l.step = min(max(l.step, int(time.Duration(bytes)*aim/max(took, aim/2))), MostStep)
 	}
 }
 
@@ -124,6 +153,6 @@ func (l *line) cut(bytes int, took time.Duration) bool {
 	if bytes <= LeastStep || took < briefestCut {
 		return false
 	}
-	l.step, l.drops = max(LeastStep, min(l.step, bytes)/2), true
+	l.step, l.dropped = max(LeastStep, min(l.step, bytes)/2), time.Now()
 	return true
 }

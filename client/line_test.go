@@ -258,7 +258,7 @@ func TestALongAnswerIsFetchedOnceUnlessItsNodeTricklesIt(t *testing.T) {
 			ctx, cancel := Patiently(t.Context(), 5*time.Second)
 			defer cancel()
 			began := time.Now()
-			fixture.Must(r.client().ReaderOf(m.Device).Read(ctx, protocol.Query{Kind: protocol.QueryAccount, Account: m.account(), Height: n.Height()}))
+			fixture.Must(r.client().ReaderOf(m.Device).Read(ctx, protocol.Query{Kind: protocol.QueryStatement, Account: m.account(), Height: n.Height()}))
 			require.Less(t, time.Since(began), c.within, name)
 			require.True(t, c.trickles != nil || r.moved[down] < 70_000, "%s: %d bytes", name, r.moved[down])
 		})
@@ -345,4 +345,27 @@ func TestASlowBrowserWithNoSignalSoonSaysSo(t *testing.T) {
 		require.Error(t, err)
 		require.Less(t, time.Since(began), time.Second)
 	})
+}
+
+func TestALiarGainsLittleByAnnouncingALongAnswer(t *testing.T) {
+	for padding, delay := range map[int]time.Duration{8 << 20: 250 * ms, 16_000: never} {
+		simulate(t, func(t *testing.T, n *network) {
+			m, r, began := n.newMember(10), n.radio(700, 300*ms, 0), time.Now()
+			honest := r.Carrier
+			r.Carrier = func(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error) {
+				if node.Key != n.Founding.Charter.Nodes[0].Key {
+					return honest(ctx, node, request)
+				}
+				lie := bytes.NewReader(wire.Reply{Result: make([]byte, padding)}.Encode())
+				return io.NopCloser(readerFunc(func(into []byte) (int, error) {
+					if lie.Len() < padding && throttle.Sleep(ctx, delay) != nil {
+						return 0, ctx.Err()
+					}
+					return lie.Read(into[:min(len(into), packet)])
+				})), nil
+			}
+			fixture.Must(r.client().ReaderOf(m.Device).Read(n.soon(), protocol.Query{Kind: protocol.QueryAccount, Account: m.account(), Height: n.Height()}))
+			require.Less(t, time.Since(began), 4*time.Second)
+		})
+	}
 }

@@ -180,7 +180,7 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify verifie
 		return answer, "", err
 	}
 	for chase := c.chase(); ; {
-		began, question := c.ledgerTime(), question[T]{call: call, size: len(q.Encode(protocol.Hash{})), work: readAllowance, proven: true, begun: r.early}
+		began, question := c.ledgerTime(), question[T]{call: call, size: len(q.Encode(protocol.Hash{})), work: readAllowance, proven: true, bulky: isBulky(q.Kind), begun: r.early}
 		if r.node != nil {
 			answer, err = askOne(ctx, c, *r.node, question)
 		} else {
