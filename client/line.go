@@ -119,6 +119,13 @@ func stepTimeFor(handshake time.Duration) time.Duration {
 	return min(max(3*handshake, shortestStep), longestStep)
 }
 
+// seenTime is a generous time for some bytes, by the steps that the line has carried.
+func (l *line) seenTime(bytes int) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.stepTime() * 3 / 2 * time.Duration(bytes) / time.Duration(max(l.step, 1))
+}
+
 // shook starts the estimate afresh if a handshake shows another line than before. The first may have
 // waited in a node's queue, so the best that the device has timed counts instead, unless that is 0.
 func (l *line) shook(handshake, best time.Duration) {

@@ -30,6 +30,7 @@ type radio struct {
 	rtt      time.Duration
 	cutEvery time.Duration
 	// These are for the test to set.
+	silently bool                              // a cut tells nobody
 	old      bool                              // the nodes know no visits
 	padding  int                               // bytes added to each answer to a query
 	trickles map[int]time.Duration             // how much longer these nodes take over each packet of a reply
@@ -82,6 +83,9 @@ func (r *radio) move(ctx context.Context, way, size int, cut time.Time) error {
 		r.mu.Unlock()
 		if err := throttle.Sleep(ctx, wait); err != nil {
 			return err
+		} else if time.Now().After(cut) && r.silently {
+			<-ctx.Done()
+			return ctx.Err()
 		} else if time.Now().After(cut) {
 			return errCut
 		}
@@ -368,4 +372,12 @@ func TestALiarGainsLittleByAnnouncingALongAnswer(t *testing.T) {
 			require.Less(t, time.Since(began), 4*time.Second)
 		})
 	}
+}
+
+func TestABacklogGetsThroughALineThatDropsWithoutAWord(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, r := n.withBacklog(4000), n.radio(200, 300*ms, 4*time.Second)
+		r.silently = true
+		require.EqualValues(t, 4000, fixture.Must(r.client().Sync(patiently(t), payer.Device, 0)).Confirmed)
+	})
 }

@@ -12,7 +12,7 @@ A wallet's routine sync took five round trips: TCP, TLS, an empty call, the sync
    A request that was planned for a better line comes back unsent, and is planned again. So a good line starts with full segments, and a device need remember nothing.
 2. **A transfer of over 4 KiB has the line to itself** ([`call.go`](../client/call.go)). When it is overdue, the client shakes hands with one more node.
    If that handshake is slow too, the line is to blame, and the transfer gets more time. Otherwise that node gets a copy.
-   An answer earns its time as it comes, and is alone for 30 s at most, so a liar gains little by trickling.
+   An answer earns its time as it comes, and only if its size fits the question. It is alone for one step's time, or for 30 s if the line is seen to be busy.
 3. **Timeouts count silence.** That holds for a call, for a command's `--timeout`, and at the node, where each byte earns 2 ms. A staller now loses its connection after one minute, and not five.
 4. **The first request carries the question** ([`early.go`](../client/early.go)). The node streams the confirmation, and then the answer. The client plans its read as before, and
    uses the early answer only if it is to that very query and recent enough. So the shortcut cannot change what a device believes, and the ledger needs no new rule.
@@ -63,12 +63,16 @@ None of these was built, so they have no numbers.
 - We gauged a pooled connection with a status, as if it were as long as a handshake. It has a quarter of the bytes, so a line that had slowed down was still sent a copy.
 - We gauged a line by a handshake's bytes alone. A near line of 200 kbit/s then looked quick, and 3,000 payments still took 149 kB. The time that the handshake spends waiting now counts too.
 - A browser first sent every try without an empty call. With no signal, the time that it took to sign each one could pass for a full node hanging up, and the wallet would rest instead of saying "No signal". It goes back to empty calls once f nodes are out of reach.
+- We believed any long answer for as long as it kept the pace of the worst line that its handshake allowed. A reviewer's liar then held a read for 31 s, where it had had 1.3 s on a good line and 3 s on 3G. In simulated time it now gets 1.3 and 3.2 s again.
+- We tested only cuts that reset the connection. When signal lapses without a word, f+1 dead uploads filled every place, and a handshake that had waited for signal passed for a slow line. The oldest is now hung up on, and the gauge is repeated every 5 s.
 - Calling f more nodes at once was meant to save round trips. On 2G their handshakes only queue behind one another, so nodes are tried one at a time there.
 
 ## What stays
 
 - On 2G a device that first meets a lying node cannot be informed in 15 s, since one try takes over 7. With a dead node and a liar, an early build took 21 to 27 s at p99.
 - Nothing shows how far an upload has got. If the gauge is wrong, a second copy shares the line, and the first goes on.
+- A liar can hold up a steward's bulk read for 30 s, since such a page may be of any size.
+- If signal lapses without a word, a small call still waits for its 16 s. With 4 s of signal in every 10, 3,000 payments got through in 45 s, but a statement timed out, and blamed the committee.
 - One hand-in cannot be cut. It has up to 501 entries, and needs a spell that is long enough for them.
 - The ledger's [budget for very long logs](../docs/protocol.md#budgets) takes only full segments. A device that has used up its own 2 MiB therefore sends full ones, whatever its line.
 - A line with round trips of over 100 ms looks like a thin one at first, so a long log takes one or two more commands than it did, however fast the line is.
