@@ -42,3 +42,11 @@ func TestAStaffTillWithoutTheTurnLeavesANewTypedReceiptToTheSeller(t *testing.T)
 		require.Equal(t, []any{sales.WrongTill, sellersChoice}, []any{taken.Why, taken.OtherTill}, name)
 	}
 }
+
+func TestAStaffTillHearsOfAnotherDevicesDiscountThatALossPutsBeforeItsSale(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open shop 100.00 office", "add till to shop receive-only", "till syncs", "open ana 100.00 phone", "open ben 100.00 tablet", "till requests 4.00 as q", "backup",
+		"phone pays q 3.00 as sale", "phone pays q 1.00", "phone syncs", "office syncs", "office refunds sale 1.00", "restore", "office hears",
+		"office refills", "office requests 2.00 as later", "tablet pays later", "tablet syncs", "till syncs", "phone syncs")
+	require.Equal(t, "4", w.plays("till syncs", "till lists"))
+}
