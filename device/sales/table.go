@@ -155,9 +155,6 @@ func Open(store ordered.Writer, c Context) *Table {
 	if old {
 		t.rereadMadeGood()
 	}
-	if !t.recounted {
-		t.recount()
-	}
 	return t
 }
 
@@ -167,6 +164,9 @@ func (t *Table) Touch() { t.opened = nil }
 // Close ends the work.
 func (t *Table) Close() {
 	t.tell()
+	if !t.recounted && !bytes.Equal(codec.Append(nil, t.head.walk), t.opened) { // Work that only reads must need no room on the disk.
+		t.recount()
+	}
 	if t.buffer = codec.Append(t.buffer[:0], t.head.walk); !bytes.Equal(t.buffer, t.opened) {
 		t.store.Put([]byte{theHead}, t.buffer)
 	}

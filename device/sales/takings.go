@@ -103,6 +103,9 @@ func (t *Table) Takings(from, to protocol.Time) (sum Takings) {
 	within := func(s *Sale) bool { return start <= s.Date && s.Date < end }
 	first := min(end, (start+quarter-1)/quarter*quarter)
 	last := max(first, end/quarter*quarter)
+	if !t.recounted { // the stored totals are wrong, so all is read from the rows
+		last = first
+	}
 	for _, value := range t.store.Ascend(keyOf(theTotals, uint64(first/quarter)), keyOf(theTotals, uint64(last/quarter))) {
 		var total Takings
 		decode(value, total.walk)
