@@ -63,6 +63,18 @@ func TestATillKeepsALaterReceiptAndCallsItGoodOnlyIfItUnderstandsEnough(t *testi
 	}
 }
 
+// The third release calls a log damaged if a part that it knows is longer than it expects.
+func TestAStandingOrderIsKeptInAPartThatTheThirdReleaseKnowsToBeNewer(t *testing.T) {
+	_, payer, shop := newPair(t)
+	fixture.Must(payer.EditStanding("rent", func(_ *sales.Table, s *sales.Standing) error {
+		s.Schedule = sales.Schedule{ID: "rent", To: shop.Account, Amount: 1, Every: "day", First: "2999-01-01"}
+		return nil
+	}))
+	part := appendPart(nil, partNameFolded+1, nil, []byte("rent"), payer.orders["rent"])
+	require.Contains(t, string(payer.memory.Bytes()), string(part))
+	require.Equal(t, part, payer.appendOrders(nil))
+}
+
 func TestAnUpdatedTillChecksAReceiptThatItCouldOnlyKeep(t *testing.T) {
 	for _, c := range []struct {
 		also sales.Findings

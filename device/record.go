@@ -49,6 +49,7 @@ const (
 	partMissedNews              // the state's missedNews
 	partMark                    // the state's mark
 	partNameFolded              // the fingerprint of a name in lower case
+	partKeptOrder               // as partOrder, which is no longer written, but the order may be longer; see sales.Standing.WalkKept
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -293,7 +294,7 @@ func (s *state) readPart(c *codec.Codec) {
 		s.readStopped(c)
 	case partNamed:
 		s.putAnswer(readAnswer(c))
-	case partOrder:
+	case partOrder, partKeptOrder:
 		s.readOrder(c)
 	case partNameUsed:
 		s.oldNames = append(s.oldNames, readNumber(c))

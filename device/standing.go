@@ -47,7 +47,7 @@ func (d *Device) EditStanding(id string, edit func(*sales.Table, *sales.Standing
 		}
 		if !bytes.Equal(encoded, d.orders[id]) {
 			d.putOrder(id, encoded)
-			d.unsaved = appendPart(d.unsaved, partOrder, nil, []byte(id), encoded)
+			d.unsaved = appendPart(d.unsaved, partKeptOrder, nil, []byte(id), encoded)
 		}
 		return s, nil
 	})
@@ -104,7 +104,7 @@ func (s *state) readOrder(c *codec.Codec) {
 
 func (s *state) appendOrders(b []byte) []byte {
 	for _, id := range slices.Sorted(maps.Keys(s.orders)) {
-		b = appendPart(b, partOrder, nil, []byte(id), s.orders[id])
+		b = appendPart(b, partKeptOrder, nil, []byte(id), s.orders[id])
 	}
 	return b
 }
