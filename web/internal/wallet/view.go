@@ -31,6 +31,7 @@ type View struct {
 	Rules        int    `json:"rules"` // their version, as far as the device knows
 	MayStartOver bool   `json:"mayStartOver"`
 	Unconfirmed  int    `json:"unconfirmed"`
+	Unsent       int    `json:"unsent"` // those of them that are the device's own payments
 
 	Account     protocol.AccountID `json:"account"`
 	Device      protocol.DeviceID  `json:"device"`
@@ -61,7 +62,9 @@ type View struct {
 	Unreadable protocol.Code `json:"unreadable"`
 	// HistoryLacks says that older payments are still to be fetched, with FillHistory.
 	HistoryLacks bool `json:"historyLacks"`
-	// HistoryProgress says how far that has got.
+	// HistoryLacksNews says that some of those have come since an earlier sync, or that a bill needs them.
+	HistoryLacksNews bool `json:"historyLacksNews"`
+	// HistoryProgress says how far the fetching has got.
 	HistoryProgress *sales.Catching `json:"historyProgress,omitzero"`
 	// HistoryBehind says that the newest payments may be missing, until a Sync reads them.
 	HistoryBehind bool `json:"historyBehind"`
@@ -81,7 +84,7 @@ func (w *Wallet) View(ctx context.Context, _ None) (View, error) {
 	notices = slices.DeleteFunc(notices, func(n device.Notice) bool { return n.Kind == device.DeviceStopped }) // Stopped says it for good
 	v := View{
 		Phase: w.phase(book, status), Cooperative: w.config.Roster.Charter.Name, Rules: w.device.Roster().Committee().Rules,
-		MayStartOver: erasable(book, status, notices), Unconfirmed: unconfirmed(status),
+		MayStartOver: erasable(book, status, notices), Unconfirmed: unconfirmed(status), Unsent: int(status.Saved - status.Confirmed),
 	}
 	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired
 	v.Stopped, v.Funds, v.Names = cmp.Or(status.Stopped, heard.Stopped), heard.Account, book.Names
@@ -100,6 +103,9 @@ func (w *Wallet) View(ctx context.Context, _ None) (View, error) {
 	}
 	v.Balance, v.Arriving, v.Unreadable = summary.Balance, summary.Arriving, protocol.CodeOf(cmp.Or(summaryErr, paymentsErr))
 	v.Payments, v.HistoryLacks, v.HistoryBehind, v.HistoryProgress = payments, summary.Lacks, summary.Behind, summary.Catching
+	if summary.Lacks {
+		v.HistoryLacksNews, _ = device.FromTable(w.device, (*sales.Table).LacksNews) // Unreadable tells of a failure
+	}
 	v.Standing = append([]sales.Standing{}, summary.Standing...)
 	return v, nil
 }

@@ -102,6 +102,7 @@ export default {
     canSpend: "You can spend on this device",
     until: (date) => `until ${date}, even with no signal`,
     untilWithSignal: (date) => `until ${date}`,
+    unsent: (count) => plural(count, { one: "Sending your payments. # is left.", other: "Sending your payments. # are left." }),
     notSynced: "It gets more when there is signal",
     elsewhere: "Your spending money is on your other devices",
     allTiedUp: "Your spending money is tied up on a device that is lost or away",
@@ -402,6 +403,7 @@ export default {
     exportLacks: "Payments may be missing from this file, perhaps in the middle. Open the history with signal, wait until they have arrived, and export it again.",
     behind: "The newest payments may not be on this device yet. They arrive with signal. Until then, an export lacks them too.",
     lost: "This device was reported lost, so it is no longer told your balance or new payments. Look on a device that is in use.",
+    fetched: (count, date) => plural(count, { one: `So far # has arrived, back to ${date}.`, other: `So far # have arrived, back to ${date}.` }),
     lacks: "Some older payments are not on this device yet. They arrive with signal. Until then, an export lacks them too.",
   },
 

@@ -102,6 +102,7 @@ export default {
     canSpend: "Puedes gastar con este dispositivo",
     until: (date) => `hasta el ${date}, incluso sin señal`,
     untilWithSignal: (date) => `hasta el ${date}`,
+    unsent: (count) => plural(count, { one: "Enviando tus pagos. Queda #.", other: "Enviando tus pagos. Quedan #." }),
     notSynced: "Recibirá más cuando haya señal",
     elsewhere: "Tu dinero para gastar está en tus otros dispositivos",
     allTiedUp: "Tu dinero para gastar está retenido en un dispositivo perdido o ausente",
@@ -402,6 +403,7 @@ export default {
     exportLacks: "En este archivo pueden faltar pagos, quizá en medio. Abre el historial con señal, espera a que lleguen y vuelve a exportarlo.",
     behind: "Puede que los últimos pagos aún no estén en este dispositivo. Llegarán con la señal. Hasta entonces, también faltarán al exportar.",
     lost: "Este dispositivo se dio por perdido, así que ya no recibe tu saldo ni los pagos nuevos. Míralos en un dispositivo que esté en uso.",
+    fetched: (count, date) => plural(count, { one: `De momento ha llegado #, hasta el ${date}.`, other: `De momento han llegado #, hasta el ${date}.` }),
     lacks: "Algunos pagos antiguos aún no están en este dispositivo. Llegarán con la señal. Hasta entonces, también faltarán al exportar.",
   },
 

@@ -9,20 +9,29 @@ import { t } from "../language.js";
 import { useUpdate } from "../offline.js";
 import { badNews, brand, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
-import { state } from "../state.js";
+import { refresh, state } from "../state.js";
 import { sync } from "../sync.js";
 import { elsewhere, isLost, lowest, whyStopped } from "./funds.js";
 import { installNotice } from "./install.js";
 import { lateOrders } from "./regular.js";
 
 const warnDaysBefore = 4;
+/** More payments than these may take several steps to send, which the screen counts down. */
+const longLog = 50;
+const recountMs = 1000;
 const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], slow: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], date: ["warn", "clock"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
 
 const daysLeft = () => Math.floor((state.expires - Date.now()) / dayMs);
 
 const doubtsDate = () => ["offline", "silent"].includes(state.link) && dateAdvice();
 
-export function home() {
+const isSendingLongLog = () => state.unsent > longLog && ["syncing", "slow", "busy"].includes(state.link);
+
+export function home(_, signal) {
+  if (isSendingLongLog()) { // a sync brings no view until it ends
+    const recount = setInterval(() => refresh().catch(reportError), recountMs);
+    signal.addEventListener("abort", () => clearInterval(recount));
+  }
   const recent = state.payments.slice(0, 4).map((payment) => paymentRow(payment));
   return {
     title: state.name || t.appName,
@@ -52,7 +61,7 @@ function actions() {
 function linkToShow() {
   if (doubtsDate()) return "date";
   if (state.link !== "idle") return state.link;
-  return isLost() ? "lost" : state.historyBehind ? "behind" : "idle";
+  return isLost() ? "lost" : state.historyBehind || state.historyLacksNews ? "behind" : "idle";
 }
 
 function syncButton() {
@@ -113,6 +122,7 @@ function warnings() {
   const expiring = state.remaining > 0 && daysLeft() < warnDaysBefore;
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
   return [
+    isSendingLongLog() && h("p.card.soft", { id: "unsent" }, t.home.unsent(state.unsent)),
     badNews(),
     lateOrders(),
     (state.mayHaveExpired || state.clockSlow) && notice("warn", t.problems.clock),
