@@ -133,7 +133,7 @@ func (u upgrade) version5IsRefused() {
 		Nodes []struct{ Rules int }
 	}
 	u.check(json.Unmarshal(fixture.Must(u.program("tallyline-node status --json --charter %s", u.CharterFile()).Output()), &status))
-	u.equal("the rules in force, and each node's", status, "{3 [{4} {4} {4} {4} {3} {3} {3}]}")
+	u.equal("the rules in force, and each node's", status, "{4 [{5} {5} {5} {5} {4} {4} {4}]}")
 }
 
 // orderVersion5 leaves two nodes on the old build. One is running, and sees the order. The other is put back to it,
