@@ -30,6 +30,7 @@ type radio struct {
 	rtt      time.Duration
 	cutEvery time.Duration
 	// These are for the test to set.
+	silently bool                              // a cut tells nobody
 	old      bool                              // the nodes know no visits
 	padding  int                               // bytes added to each answer to a query
 	trickles map[int]time.Duration             // how much longer these nodes take over each packet of a reply
@@ -82,6 +83,9 @@ func (r *radio) move(ctx context.Context, way, size int, cut time.Time) error {
 		r.mu.Unlock()
 		if err := throttle.Sleep(ctx, wait); err != nil {
 			return err
+		} else if time.Now().After(cut) && r.silently {
+			<-ctx.Done()
+			return ctx.Err()
 		} else if time.Now().After(cut) {
 			return errCut
 		}
@@ -258,7 +262,7 @@ func TestALongAnswerIsFetchedOnceUnlessItsNodeTricklesIt(t *testing.T) {
 			ctx, cancel := Patiently(t.Context(), 5*time.Second)
 			defer cancel()
 			began := time.Now()
-			fixture.Must(r.client().ReaderOf(m.Device).Read(ctx, protocol.Query{Kind: protocol.QueryAccount, Account: m.account(), Height: n.Height()}))
+			fixture.Must(r.client().ReaderOf(m.Device).Read(ctx, protocol.Query{Kind: protocol.QueryStatement, Account: m.account(), Height: n.Height()}))
 			require.Less(t, time.Since(began), c.within, name)
 			require.True(t, c.trickles != nil || r.moved[down] < 70_000, "%s: %d bytes", name, r.moved[down])
 		})
@@ -321,5 +325,59 @@ func TestABrowserThatKnowsItsLineSendsNoEmptyCall(t *testing.T) {
 		}, "")
 		fixture.Must(New(n.Founding, browser, Options{Handshake: time.Second, Cold: browser.Cold}).Exchange(n.soon(), payer.Device, Plan{Lines: 10}))
 		require.Equal(t, 1, calls)
+	})
+}
+
+func TestASlowBrowserWithNoSignalSoonSaysSo(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, experience := n.newMember(100), new(Experience)
+		fixture.Must(New(n.Founding, n, Options{Experience: experience}).Exchange(n.soon(), payer.Device, Plan{}))
+		browser := wire.NewBrowser(func(ctx context.Context, _ protocol.Node, request []byte) (io.ReadCloser, error) {
+			if len(request) > 0 { // as if it had taken so long to sign
+				time.Sleep(100 * ms)
+			}
+			return nil, errCut
+		}, "")
+		ctx, giveUp := context.WithCancel(n.soon())
+		began, options := time.Now(), Options{Handshake: 50 * ms, Cold: browser.Cold, Experience: experience}
+		options.Waiting = func(trouble Trouble) {
+			if trouble == Unreachable {
+				giveUp()
+			}
+		}
+		_, err := New(n.Founding, browser, options).Exchange(ctx, payer.Device, Plan{})
+		require.Error(t, err)
+		require.Less(t, time.Since(began), time.Second)
+	})
+}
+
+func TestALiarGainsLittleByAnnouncingALongAnswer(t *testing.T) {
+	for padding, delay := range map[int]time.Duration{8 << 20: 250 * ms, 16_000: never} {
+		simulate(t, func(t *testing.T, n *network) {
+			m, r, began := n.newMember(10), n.radio(700, 300*ms, 0), time.Now()
+			honest := r.Carrier
+			r.Carrier = func(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error) {
+				if node.Key != n.Founding.Charter.Nodes[0].Key {
+					return honest(ctx, node, request)
+				}
+				lie := bytes.NewReader(wire.Reply{Result: make([]byte, padding)}.Encode())
+				return io.NopCloser(readerFunc(func(into []byte) (int, error) {
+					if lie.Len() < padding && throttle.Sleep(ctx, delay) != nil {
+						return 0, ctx.Err()
+					}
+					return lie.Read(into[:min(len(into), packet)])
+				})), nil
+			}
+			fixture.Must(r.client().ReaderOf(m.Device).Read(n.soon(), protocol.Query{Kind: protocol.QueryAccount, Account: m.account(), Height: n.Height()}))
+			require.Less(t, time.Since(began), 4*time.Second)
+		})
+	}
+}
+
+func TestABacklogGetsThroughALineThatDropsWithoutAWord(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, r := n.withBacklog(4000), n.radio(200, 300*ms, 4*time.Second)
+		r.silently = true
+		require.EqualValues(t, 4000, fixture.Must(r.client().Sync(patiently(t), payer.Device, 0)).Confirmed)
 	})
 }
