@@ -18,6 +18,8 @@ A wallet's routine sync took five round trips: TCP, TLS, an empty call, the sync
    uses the early answer only if it is to that very query and recent enough. So the shortcut cannot change what a device believes, and the ledger needs no new rule.
 5. **A browser that knows its line sends no empty call,** unless it may be one of a crowd and its round trips are short.
 
+These rules replaced few timers. The client has grown by them, and only the two copies of the browser's transport became one.
+
 ## Measurements
 
 `make bench BENCH=lines` runs [`bench/lines.py`](../bench/lines.py). These runs shared a 32-core machine whose load average was from 130 to 200, which lengthened the slowest syncs.
@@ -31,6 +33,7 @@ The old and new builds ran in turn. The new one also has the changes to history.
 | kB for a sync on 2G | 20 | 17.2 | 10.5 | 11.0 | 11.2 |
 
 The third runs, which missed, were made when the machine was busiest. The margin on 3G is small in any case, since a device that meets both bad nodes needs 2.9 s.
+After the last changes, single runs gave 2.75 s with the slow liar and 12.7 s on 2G, and the cut line took 98 s and 346 kB.
 At a lighter load, the median on 3G fell from 1.84 to 1.20 s.
 
 | The command line, one run each | 00f66016 | Now | The rule |
@@ -72,7 +75,7 @@ None of these was built, so they have no numbers.
 - On 2G a device that first meets a lying node cannot be informed in 15 s, since one try takes over 7. With a dead node and a liar, an early build took 21 to 27 s at p99.
 - Nothing shows how far an upload has got. If the gauge is wrong, a second copy shares the line, and the first goes on.
 - A liar can hold up a steward's bulk read for 30 s, since such a page may be of any size.
-- If signal lapses without a word, a small call still waits for its 16 s. With 4 s of signal in every 10, 3,000 payments got through in 45 s, but a statement timed out, and blamed the committee.
+- If signal lapses without a word, a small call still waits for its 16 s. With 4 s of signal in every 10, 3,000 payments got through in 45 to 50 s, but one statement in three timed out, and blamed the committee.
 - One hand-in cannot be cut. It has up to 501 entries, and needs a spell that is long enough for them.
 - The ledger's [budget for very long logs](../docs/protocol.md#budgets) takes only full segments. A device that has used up its own 2 MiB therefore sends full ones, whatever its line.
 - A line with round trips of over 100 ms looks like a thin one at first, so a long log takes one or two more commands than it did, however fast the line is.
