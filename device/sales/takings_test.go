@@ -45,7 +45,9 @@ func TestTotalsInWhichAnEarlierReleaseCountedWagesAreMadeAfresh(t *testing.T) {
 		return nil
 	}))
 	before := generation()
-	edit(func(table *Table) { require.Equal(t, Takings{Total: 5_00, Confirmed: 5_00, Sales: 1}, table.Takings(0, 1<<40)) })
+	edit(func(table *Table) {
+		require.Equal(t, Takings{Total: 5_00, Confirmed: 5_00, Sales: 1}, table.Takings(0, 1<<40))
+	})
 	require.Equal(t, before, generation(), "reading must write nothing, since the disk may be full")
 	edit(func(table *Table) { table.Version++ })
 	edit(func(table *Table) {
