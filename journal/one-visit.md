@@ -1,0 +1,185 @@
+# One visit settles everything
+
+This page is about a design that is built and measured, but has not landed. The code is in the patches beside it.
+
+## The problem
+
+After an outage a payee does not hand its receipts in. It waits until the payers' rush is over, in a node's lobby or by polling, and then every payee reads at once.
+So its takings settle minutes late, and only if its phone stays awake. Android's Chrome freezes a hidden page after a minute, and iOS does so within seconds.
+The crowd at the end can also jam the nodes (bug 1500). Some 1,900 lines and 39 timers manage the wait.
+
+We knew from a tenth of `federation.json` at its true rate, with one node dead and one lying, in three runs of each release in turn:
+
+| | d2daf9ed | 00f66016 |
+|---|---|---|
+| Informed, p99 | 23.1, 11.6, 8.6 s | 9.1, 8.7, 9.4 s |
+| The last receipt, after the end | 27, 28, 26 s | 52, 53, 52 s |
+| A node's CPU | 123, 122, 113 s | 120, 118, 116 s |
+
+After the rush a node spends another 405 µs on each device. For a million on six free cores that is about 67 s, so no tuning of the lobby reaches the target of 30.
+The report also hid the usual case, since it gave only the last receipt. The lab now has `settled_ms`.
+
+Payees need not wait. A hand-in confirms its payer's whole log up to that receipt. So of a log's n payees, only those who come before any with a later receipt have anything to bring, and they are about ln(n).
+
+## What came before these designs
+
+A model played that at full size, with five free cores, no network and no faults. A device that it puts off comes back exactly when there is room.
+
+| Model | A node's CPU, s | In one visit | Settled, s: median; p99 | Entries ordered, millions |
+|---|---|---|---|---|
+| Burst: waiting, at its best | 327 | 0% | 314; 595 | 103 |
+| Burst: whole tails | 911 | 89% | 0.5; 90 | 565 |
+| Burst: only what the ledger lacks | 456 | 94% | 0.5; 41 | 105 |
+| The same, unsealed by one node, with cheaper reads | 332 | 96% | 0.5; 26 | 107 |
+| Federation: waiting, at its best | 629 | 2% | 280; 303 | 60 |
+| Federation: whole tails | 822 | 49% | 64; 84 | 158 |
+| Federation: only what the ledger lacks | 716 | 50% | 54; 65 | 45 |
+| The same, unsealed by one node, with cheaper reads | 514 | 68% | 0.5; 56 | 45 |
+
+A prototype then capped hand-ins in the client. These are single runs of a tenth of `reconnect.json` in a fifth of the time, on 16 noisy cores:
+
+| Prototype | Wait, p99 | Settled: median; p99 | Last receipt | A node's disk |
+|---|---|---|---|---|
+| 00f66016 | 0.57 s | 69; 126 s | 28 s | 391 MiB |
+| Whole tails, twice | 17 and 24 s | 20; 90 and 61; 123 s | 0.6 and 16 s | 1,030 to 1,100 MiB |
+| Whole tails, and 16 times the links' window | 8.3 s | 8.5; 63 s | 0.6 s | 1,130 MiB |
+| Cheap hand-ins, twice | 9.4 and 3.6 s | 2.0; 52 and 0.7; 40 s | 0.9 and 0.6 s | 553 to 625 MiB |
+| Both, twice | 1.9 and 2.1 s | 1.0; 32 and 0.8; 32 s | 0.9 and 0.5 s | 545 to 609 MiB |
+| Both, with a cap that follows the node's speed | 1.1 s | 0.9; 35 s | 0.5 s | 584 MiB |
+| Both, with payers' syncs cut too | 4.1 s | 0.7; 38 s | 0.6 s | 418 MiB |
+
+No variant matched the old wait. The prototype ignored cheats and versions, could bar an honest payer, and broke `receipts_settle` in three runs. It taught us these things:
+
+- A cap in the client collapses when the nodes are starved, since devices then send copies. The node must decide.
+- Handing in the highest numbers first settled 58% in one visit, and random payers 22%.
+- Hand-ins that are dropped after the upload cost 172 KB a device, and blind timers made four to eight visits.
+- Nine tenths of a payer's own entries have been handed in by the time that it syncs.
+- A slow line is not a busy node. A rule that stopped hand-ins after a slow visit left rural receipts open for good.
+
+## The two designs
+
+Both patches are against c8ba54a9, which is 00f66016 with `settled_ms` and the first rules of version 4. Apply one or the other. Each adds `bench/settling.sh`, which makes the runs below.
+
+| Patch | |
+|---|---|
+| [`one-visit-a.patch`](one-visit-a.patch) | Design A: payees hand in at once, and each entry is ordered once. |
+| [`one-visit-b.patch`](one-visit-b.patch) | Design B: payees hand in nothing during a rush, and come back at a given time. |
+| [`one-visit-switches.patch`](one-visit-switches.patch) | On top of A: the switches and the trace that we measured with. It is not for landing. |
+
+### What they share
+
+**The room** (`internal/node/admission/room.go`) is the one place that decides which hand-ins get in, whether they come with a query or alone.
+
+- Only so many bytes of hand-ins may be with consensus at once. That bounds what they add to the links and blocks that refills go through, whatever clients do.
+- This window grows while commands take less than 120 ms longer than they do without hand-ins, and shrinks otherwise. It also shrinks as refills fill the node, but never below 32 KiB.
+- Hand-ins no longer count towards the node's load, so they do not slow its door.
+- The answer to a device's read says how many hand-ins the node will take, or when to come back. So "no room" comes before the upload. The node goes by the fates that it has just told the device, and so gives away no payer's tip.
+- A hand-in that waits half a second is passed over, and the answer says how many were.
+- The time to come back is about twice as long as the node has been short of room, from 3 to 40 s, and spread at random. Nothing forecasts. A device that keeps its time may join a longer line than others.
+
+**The client** hands in its highest numbers first, for as long as the node has room, and otherwise sleeps. Its waiting at a node is deleted.
+
+**A liar gains little.** The room is one node's unsigned word. So a device heeds it only if f+1 nodes have signed that there is a rush, or if it was put off at its last visit. It stays away for 60 s at most, and then asks another node.
+Today a liar can hold a payee for 110 s in a rush. A liar that asks for too much gets one query of 64 KiB, and the copies of that meet the honest nodes' windows.
+
+### What A adds
+
+These are rules of version 4.
+
+**A second signature inside the seal.** The payer signs the head after the spend, and seals that with its tail, which is now packed. The node that is handed the receipt opens it, and orders a *relay*: the entries that the ledger lacks, with that signature.
+
+- A relay can only confirm. With a gap, a fork or too little credit it does nothing at all. So no cut can bar a payer, and neither can credit that goes between a relay's admission and its block.
+- Whatever a relay would not simply confirm is ordered sealed, and judged as it is today. That covers rubbish, a false inner signature, and every receipt of an earlier version.
+- The payee's signature check and the seal are as before, so a payee can neither read, spoil nor frame.
+- An archived relay serves as half of an accusation.
+- A new tail starts with a zero, which no earlier one can. A payer makes one only under a grant of version 4. An earlier build can keep it and hand it in, since it never looks inside.
+
+**Payers' syncs are cut at the tip.** A device signs where its entries end, and where it began them. The node verifies the whole sync, and then leaves out what the ledger has.
+
+- Such a sync is known by its key and signature, so the device knows its answer. The block's link still covers the bytes.
+- A sync that a liar cuts beyond the tip has no result, so no false `gap` can reach the device. Nodes refuse cut syncs and relays from outside.
+- A fork is never cut, since its head would differ.
+
+**Hand-ins count towards the rush,** since they now bring most entries.
+
+**The links' windows widen** up to 16 times, but only until they hold 100 ms of the best rate at which peers have lately acknowledged bytes. A fixed factor of 16 would queue 3 MiB in a thin line's modem.
+
+**We did not build the chunked tail.** It would save most of the upload, which A doubles from 15 to 31 KB a device. But the payee must first learn its payer's tip, which is private. That takes a signature check and a round trip for each payer, and gaps that payees make would need rules of their own. It saves the nodes nothing that a relay does not.
+
+## The runs
+
+Each row is one run on an idle machine of 32 cores, with nodes 30 ms apart and seed 1. No run broke a promise or refused a spend. The baseline is e6c21ae5, which is 00f66016 with the new measure.
+We had time for no repeats, so trust only large differences. Disk is what a node's folder grew by.
+
+**The burst** is a tenth of `reconnect.json` in a tenth of the time, which is its true rate.
+
+| | Wait; informed, p99, ms | Settled, s: median; p99 | In one visit | Last receipt, s | Connections | KB up | A node's CPU, s; disk, MiB |
+|---|---|---|---|---|---|---|---|
+| Baseline | 404; 673 | 36.7; 65.3 | 0% | 26.6 | 1.01 | 15 | 63.0; 390 |
+| B | 472; 703 | 54.9; 105.3 | 0% | 64.6 | 2.64 | 16 | 86.0; 388 |
+| **A** | 613; 766 | **0.67; 14.5** | 85% | **0.6** | 1.29 | 31 | 57.1; 467 |
+| A's first form | 1,257; 1,520 | 0.68; 19.0 | 81% | 7.9 | 1.42 | 32 | 60.5; 456 |
+| The same, allowing 200 ms, with 16 times the links' window | 4,224; 4,672 | 0.67; 14.1 | 87% | 7.7 | 1.29 | 33 | 60.0; 464 |
+
+In A the payees had brought nearly all 10 million entries after 12 s, and no node then lacked room. At the whole size that would take about 120 s, so the p99 would be about 140 s, against the target of 90. That is arithmetic, and not a run.
+
+**The federation** is a tenth at its true rate, with one node dead and one slow liar.
+
+| | Wait; informed, p99, s | Settled, s: median; p99 | In one visit | Last receipt, s | Connections | A node's CPU, s; disk, MiB | The lab's lateness, p99 |
+|---|---|---|---|---|---|---|---|
+| Baseline | 9.6; 16.6 | 40.6; 75.5 | 3% | 53.8 | 3.24 | 124; 360 | 2.2 s |
+| A | 10.0; 12.7 | 29.5; 76.2 | 16% | 59.0 | 3.54 | 118; 228 | 3.1 s |
+| A's first form | 15.5; 19.0 | 34.1; 74.8 | 21% | 63.4 | 3.78 | 123; 235 | 11.0 s |
+
+This load fills the machine: the lab and the nodes need about 45 s of all 32 cores, for 30 s of arrivals. So refills leave no room, and A can only put payees off.
+Its trace shows the nodes nearly idle from the 33rd second, while the devices that they had put off stayed away until the 89th. The last receipt is late because of the times that were given, and not for want of processors.
+
+`busy-shop.json`, the burst with faults, B on the federation and the gain of each change by itself have not been run.
+
+### Failures and wrong guesses
+
+- **We took the lab's cost for the design's.** To hand in a drawn receipt, the lab paid the whole log again on a copy of the payer's device. That took 1.8 ms, and 37% of the lab's CPU, all in the first seconds. Both patches draw the entries directly, and the lab's CPU for the burst fell from 391 to 262 s.
+- **The room learnt its usual delay from the set-up,** which saturates the nodes: 245 ms, where the truth was 145. It now follows a fall at once. This and the lab's cost were mended together, and between them halved the wait.
+- **A vendor stalled after one round.** It asked only about what it had handed in, so the node saw nothing open, and offered no room. That was the last receipt's 7.9 s.
+- **More is not faster.** Allowing hand-ins 200 ms and the widest links made refills three times slower, and saved 5 s of settling.
+- **We guessed that a wait which grows with the shortage would need no forecast.** It serves the burst, where the shortage fades. After a crowd that ends at once it overshoots by up to a minute, in A's federation and in B's burst.
+
+## Recommendation
+
+**Land A, but not yet as it stands.** In the burst it settles the usual device in 0.7 s and not 37, and the last receipt in 0.6 s and not 27, for the same CPU. B is worse than today on every measure of settling, since its payees poll where today's sit still.
+
+A costs refills 200 ms at p99 while the payees bring the logs, which is at the edge of the target of 600. Its disk is 1.2 times today's, which is the target. Its CPU is 0.9 times, and misses 0.7. In the federation it is no better than today at the tail.
+
+## What remains, to land A
+
+**To build**
+
+1. **The time to come back after a crowd of refills.** See the federation's runs above. Try giving out times from a queue that drains at a share of the node's best rate of reads, and do not count the wait from a shortage that has ended.
+2. **Put the room in a frame of the reply,** and the visit in the first request, beside the sync and its question. In the patch they ride on the query and the answer, and only under version 4. Under version 3 a device therefore behaves as in B, with a blind timer, and such a ledger would be worse off than today.
+3. **Small receipts are 72 bytes longer,** so `TestAReceiptWithTenEarlierEntriesFitsIn1200Bytes` fails at 1,209. Either seal the signature only with longer tails, or order a short hand-in with its tail key, under the rule that a false key does nothing. The second would also spare six nodes the unsealing of old receipts.
+4. **Check a rollback to before version 4.** A new tail is rubbish under earlier rules, and must not then bar its payer.
+5. **Have the lab lie in the new ways:** cutting syncs short, forging relays, and denying room quickly. Its slow liar denies room, but mostly too late to be heard. Teach the simulation, the ledger's random test and `checks/protocol` the two new commands.
+6. **Bound what two liars can do in turn.** A device shuns only the last node that put it off. Then rewrite the 110 s in SECURITY.md.
+7. **Run a device of each earlier release** against the new nodes, and the links on thin lines. Neither was done.
+8. **Find a node's CPU.** Ordering each entry once only keeps it where it was. The target of 0.7 needs cheaper reads.
+
+**Tests that fail with patch A.** We ran the short tests of the packages that it touches, but no long or browser tests.
+
+| Test | Why |
+|---|---|
+| The receipt's size, in `device` | See above. It is a real loss. |
+| Eight in `client`: three in `appointment_test.go`, three in `rush_test.go`, and one each in `crowd_test.go` and `meanwhile_test.go` | They state the old timers, or that a rush leaves out news and the second refill. Each needs a decision, and not just new numbers. Patch B has the same client. |
+| `TestAnOutsiderAuditsWithOnlyTheCharter` | It doctors only blocks with a sealed tail, and its receipts are now relayed. It needs an old receipt, and a forged relay. |
+| The frozen story and constants, one planted bug, and a link in docs/protocol.md | They lack the new commands, or name code that has moved. |
+
+The patch deletes the client's tests of the lobby, and adds tests of the room, of relays and cuts, and of a lying node's room. It changes no document.
+
+**To delete.** The patch removes `client/waiting.go` and the client's turns. The node's side is still there, for devices of earlier releases:
+
+- In `internal/node/admission`: `forecast.go`, `turns.go`, and all of `lobby.go` but the seats of shops that wait for news.
+- `internal/node/query/notices.go` and `protocol/notice.go`. The notice that nodes are laden still holds back a device's copies, so measure without it first.
+- `UntilTurn`, `UntilCalm`, `UntilIdle`, the counts and the advice, in `client/transport.go`, `client/wire/wait.go`, `query/wait.go` and `internal/api`. Answer an old device's wait with `NoSeat` and the room's time, so that it falls back on its timer.
+- The lab's kept line for a device that waits, and the lobby in the manual and the protocol.
+
+Keep `internal/ledger/rush.go`. Old blocks need it to replay, and it is what stops a liar from putting payees off on a quiet day.
+So far patch A adds 280 more lines of product code than it removes, and these deletions should take out about 700.
