@@ -39,7 +39,7 @@ func (l Legacy) Waits() bool { return l.Stage == Offered || l.Stage == Clashed }
 type Item struct {
 	Schedule
 	zone, paid int
-	seq        uint64 // of the last payment that paid counts
+	seq        uint64 // paid counts all of its payments up to this one of the device's
 	// TakenBy is the device that has won it, until that one's own memo has it.
 	TakenBy protocol.DeviceID
 }
@@ -105,8 +105,12 @@ func (s Schedule) PaysAs(o Schedule) bool {
 
 // ListOf lists the orders that a device owns and has not finished. A day counts as paid only if the log is confirmed that far.
 func ListOf(orders []Standing, confirmed uint64) (l List) {
+	var last uint64 // of any order, so that one's payment is not taken for that of its twin
 	for _, s := range orders {
-		item := Item{Schedule: s.Schedule, zone: s.Zone, paid: s.done, seq: s.lastSeq}
+		last = max(last, s.lastSeq)
+	}
+	for _, s := range orders {
+		item := Item{Schedule: s.Schedule, zone: s.Zone, paid: s.done, seq: last}
 		for _, try := range s.Tries {
 			if try.Refusal != protocol.OK || try.Seq > confirmed {
 				item.paid, item.seq = min(item.paid, try.Day), min(item.seq, try.Seq-1)
