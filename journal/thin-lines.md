@@ -49,6 +49,28 @@ At a lighter load, the median on 3G fell from 1.84 to 1.20 s.
 The burst could not be run at its true rate. With `reconnect.json --scale 0.005 --time-scale 0.04`, three runs of each gave a p99 wait of 3.34, 0.85 and 0.62 s before, and 0.80, 0.62 and 0.56 s now.
 A node took 4.9, 6.2 and 6.7 s of CPU before, and 6.2, 6.2 and 7.2 s now, which that machine could not tell apart. In a rush a node passes the question over, so a device sends up to a kilobyte in vain.
 
+### The burst, on an idle machine
+
+`reconnect.json` at a tenth of its size and its true rate, with nodes 30 ms apart and seed 4100533, on 32 cores. The builds took turns, three runs each. No promise was broken.
+
+| | e6c21ae5, which is 00f66016 with the new measure | 4cf813a1 |
+|---|---|---|
+| The wait at p99, in ms | 423, 392, 397 | 399, 396, 393 |
+| Informed at p99, in ms | 666, 657, 663 | 665, 661, 657 |
+| Settled, the median and p99, in s | about 36.8 and 65.5 | the same |
+| The last receipt, in s | 27.7, 24.0, 23.0 | 25.8, 25.1, 25.5 |
+| A node's CPU, in s | 64.2, 57.1, 59.5 | 61.1, 60.8, 57.2 |
+| kB down | 21.5 | 16.2 |
+
+So these changes and version 4 cost the burst nothing that shows, and gain it no time.
+
+### Two tests that failed on a crowded machine
+
+`.ci/run` on 4cf813a1 failed two long tests, at a load of about 140 on 32 cores.
+
+- A wallet took 28 pages of history where the test allowed 27. A page is now as long as the line allows, so their number does not show whether one was fetched twice. The test now demands that each begins further on than the last, within as many lines as before.
+- In `lie-yes` no node rejected a forged command. The liars had made only five proposals, with 170 forgeries. Three more runs each of this build and 00f66016, side by side, all had over 1,000 forged and 3,000 rejected. We take it for starvation, which is not proven. The test is unchanged.
+
 ## What we did not choose
 
 None of these was built, so they have no numbers.
