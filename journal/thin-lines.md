@@ -68,7 +68,7 @@ So these changes and version 4 cost the burst nothing that shows, and gain it no
 
 `.ci/run` on 4cf813a1 failed two long tests, at a load of about 140 on 32 cores.
 
-- A wallet took 28 pages of history where the test allowed 27. A page is now as long as the line allows, so their number does not show whether one was fetched twice. The test now demands that each begins further on than the last, within as many lines as before.
+- A wallet took 28 pages of history where the test allowed 27. A page is now as long as the line allows, so their number does not show whether one was fetched twice. The test now demands that each begins further on than the last, within as many lines as before. Four copies on two cores took 29 to 33 pages, and no line twice.
 - In `lie-yes` no node rejected a forged command. The liars had made only five proposals, with 170 forgeries. Three more runs each of this build and 00f66016, side by side, all had over 1,000 forged and 3,000 rejected. We take it for starvation, which is not proven. The test is unchanged.
 
 ## What we did not choose
