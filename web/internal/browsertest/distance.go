@@ -26,6 +26,8 @@ import (
 // It passes bytes, so a browser makes its own handshakes.
 type Distance struct {
 	RTT atomic.Int64 // a time.Duration, for new connections
+	// Thin, if set, carries new connections instead.
+	Thin atomic.Pointer[Thin]
 
 	t     testing.TB
 	flags []string // for the browser
@@ -72,6 +74,10 @@ func (d *Distance) relay(target string) string {
 
 func (d *Distance) pass(near net.Conn, target string) {
 	defer near.Close()
+	if thin := d.Thin.Load(); thin != nil {
+		thin.pass(near, target, d.t.Context().Done())
+		return
+	}
 	ctx, limits := d.t.Context(), link.Limits{Shape: link.Shape{RTT: time.Duration(d.RTT.Load())}}
 	if far, err := link.NewSignal(ctx, 0, limits).DialContext(ctx, "tcp", target); err == nil {
 		go func() { _, _ = io.Copy(far, near); far.Close() }()
