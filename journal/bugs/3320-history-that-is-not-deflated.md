@@ -8,4 +8,6 @@ Found by: a model that reviewed the sync on thin lines.
 
 **Likely cause.** The answer outgrows the bound in `mayFlow`, so copies share the line. Doubling the bound mended the steady lines, but not all with silent cuts.
 
-**Test.** None yet.
+**A fix that failed.** With the bound doubled, the test of [bug 3322](3322-a-silent-lapse-blames-the-committee.md) never ended, in 60 runs of 60. With the bound as it is, it ended in all 60. The likely reason is that a page's bytes count as progress, and so renew the command's patience, although no page is ever whole. An answer that is just within today's bound may do the same.
+
+**Test.** `TestHistoryThatIsNotDeflatedGetsThroughAThinLine`, in `client`, is expected to fail.

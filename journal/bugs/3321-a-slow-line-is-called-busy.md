@@ -8,4 +8,4 @@ Found by: a model that reviewed the sync on thin lines.
 
 **Likely cause.** A slow handshake is `Connecting`, which the wallet shows as busy.
 
-**Test.** None yet. `BenchmarkThinLines/2G`, in `web`, logs it.
+**Test.** `TestASlowHandshakeIsNotTakenForACrowd`, in `client`, is expected to fail. `BenchmarkThinLines/2G`, in `web`, logs it.

@@ -6,4 +6,4 @@ Found by: a model that reviewed the sync on thin lines.
 
 **How it shows.** At 200 kbit/s, with 4 s of signal in every 10 and no reset, `surrender` with 3,000 payments ended after 55 s with "the committee did not answer in time". A second try finished. `statement` can fail in the same way.
 
-**Test.** None yet.
+**Test.** `TestHistoryGetsThroughALineThatDropsWithoutAWord`, in `client`, is expected to fail.
