@@ -109,7 +109,7 @@ These are rules of version 4.
 ## The runs
 
 Each row is one run on an idle machine of 32 cores, with nodes 30 ms apart and seed 1. No run broke a promise or refused a spend. The baseline is e6c21ae5, which is 00f66016 with the new measure.
-We had time for no repeats, so trust only large differences. Disk is what a node's folder grew by.
+We had time to repeat only the baseline's burst, so trust only large differences. The baseline lacks the lab's cheaper receipts, described below, which matters most in the federation and the shop. Disk is what a node's folder grew by.
 
 **The burst** is a tenth of `reconnect.json` in a tenth of the time, which is its true rate.
 
@@ -120,6 +120,9 @@ We had time for no repeats, so trust only large differences. Disk is what a node
 | **A** | 613; 766 | **0.67; 14.5** | 85% | **0.6** | 1.29 | 31 | 57.1; 467 |
 | A's first form | 1,257; 1,520 | 0.68; 19.0 | 81% | 7.9 | 1.42 | 32 | 60.5; 456 |
 | The same, allowing 200 ms, with 16 times the links' window | 4,224; 4,672 | 0.67; 14.1 | 87% | 7.7 | 1.29 | 33 | 60.0; 464 |
+| A, with one node dead and one slow liar | 1,077; 1,217 | 0.78; 22.5 | 81% | 10.9 | 2.13 | 33 | 76.0; 460 |
+
+Three more runs of the baseline gave waits of 392 to 423 ms, last receipts of 23 to 28 s, and 57 to 64 s of CPU. We did not run it with the two faults.
 
 In A the payees had brought nearly all 10 million entries after 12 s, and no node then lacked room. At the whole size that would take about 120 s, so the p99 would be about 140 s, against the target of 90. That is arithmetic, and not a run.
 
@@ -130,11 +133,35 @@ In A the payees had brought nearly all 10 million entries after 12 s, and no nod
 | Baseline | 9.6; 16.6 | 40.6; 75.5 | 3% | 53.8 | 3.24 | 124; 360 | 2.2 s |
 | A | 10.0; 12.7 | 29.5; 76.2 | 16% | 59.0 | 3.54 | 118; 228 | 3.1 s |
 | A's first form | 15.5; 19.0 | 34.1; 74.8 | 21% | 63.4 | 3.78 | 123; 235 | 11.0 s |
+| A, with times to come back of 3/8 the length, and 20 s at most | 12.4; 18.8 | 26.7; 75.4 | 19% | 69.1 | 4.27 | 113; 189 | 4.1 s, and it ran out of room for devices |
+| B | 8.3; 12.7 | 50.5; 89.3 | 2% | 71.2 | 4.00 | 152; 294 | 3.1 s |
 
 This load fills the machine: the lab and the nodes need about 45 s of all 32 cores, for 30 s of arrivals. So refills leave no room, and A can only put payees off.
-Its trace shows the nodes nearly idle from the 33rd second, while the devices that they had put off stayed away until the 89th. The last receipt is late because of the times that were given, and not for want of processors.
+Its trace shows the nodes nearly idle from the 33rd second, while the devices that they had put off stayed away until the 89th. We blamed the honest nodes' times, but shorter ones left the tail where it was, and slowed refills. The likelier cause is the liar: it tells devices to stay away for an hour, they obey for 60 s, and the last receipt is 59 s late. The slowest device in the burst with faults took 70 s, which fits too. We have not tested that.
 
-`busy-shop.json`, the burst with faults, B on the federation and the gain of each change by itself have not been run.
+**The busy shop** is `busy-shop.json`, whole. The three builds ran side by side, with two cores for each node.
+
+| | Payers' wait, p99, ms | Tills' wait, s: median; p99 | Tills settled, s: median; worst | Handed in | A node's CPU, s; disk, MiB |
+|---|---|---|---|---|---|
+| Baseline | 566 | 24.6; 53.8 | 26.2; 56.2 | 60,923 | 35.7; 37 |
+| B | 563 | 28.0; 78.0 | 14.1; 33.4 | 23,487 | 35.1; 38 |
+| A | 508 | 25.3; 79.7 | 12.7; 28.4 | 22,272 | 33.9; 30 |
+
+A till's refill queues behind its own earlier visit, on a line of 600 kbit/s. The shared client settles it twice as soon, but **makes its slowest refills half as slow again.** We did not find out why. It may be the statement that a till fetches once nothing waits.
+
+### What each change gains by itself
+
+B against the baseline is the room and the simpler client alone. For the rest we have only counts, from a hundredth of the burst in 30 s on a crowded machine:
+
+| | A node's disk, MiB | Its CPU, s |
+|---|---|---|
+| The room, with sealed hand-ins and whole syncs | 123 | 15.6 |
+| With syncs cut | 103 | 13.8 |
+| With relays | 65 | 12.4 |
+| With both, which is A | 47 | 12.1 |
+
+All four have packed tails. We did not measure those, or the links' widening, by themselves.
+
 
 ### Failures and wrong guesses
 
@@ -142,23 +169,24 @@ Its trace shows the nodes nearly idle from the 33rd second, while the devices th
 - **The room learnt its usual delay from the set-up,** which saturates the nodes: 245 ms, where the truth was 145. It now follows a fall at once. This and the lab's cost were mended together, and between them halved the wait.
 - **A vendor stalled after one round.** It asked only about what it had handed in, so the node saw nothing open, and offered no room. That was the last receipt's 7.9 s.
 - **More is not faster.** Allowing hand-ins 200 ms and the widest links made refills three times slower, and saved 5 s of settling.
-- **We guessed that a wait which grows with the shortage would need no forecast.** It serves the burst, where the shortage fades. After a crowd that ends at once it overshoots by up to a minute, in A's federation and in B's burst.
+- **We guessed that a wait which grows with the shortage would need no forecast.** It serves A's burst, where the shortage fades. After a rush that ends at once it overshoots by up to a minute, as B's burst shows.
 
 ## Recommendation
 
-**Land A, but not yet as it stands.** In the burst it settles the usual device in 0.7 s and not 37, and the last receipt in 0.6 s and not 27, for the same CPU. B is worse than today on every measure of settling, since its payees poll where today's sit still.
+**Land A, but not yet as it stands.** In the burst it settles the usual device in 0.7 s and not 37, and the last receipt in 0.6 s and not 27, for the same CPU. B settles later than today in both the burst and the federation, and costs a node a quarter to a third more, since its payees poll where today's sit still.
 
-A costs refills 200 ms at p99 while the payees bring the logs, which is at the edge of the target of 600. Its disk is 1.2 times today's, which is the target. Its CPU is 0.9 times, and misses 0.7. In the federation it is no better than today at the tail.
+A costs refills 200 ms at p99 while the payees bring the logs, which is just over the target of 600. Its disk is 1.2 times today's, which is the target. Its CPU is within today's range, and misses 0.7. With two faults it misses the wait, the connections and, narrowly, the last receipt. In the federation it is no better than today at the tail, and a busy shop's slowest refills are worse. It must not land while they are.
+Nothing was run at the whole size.
 
 ## What remains, to land A
 
 **To build**
 
-1. **The time to come back after a crowd of refills.** See the federation's runs above. Try giving out times from a queue that drains at a share of the node's best rate of reads, and do not count the wait from a shortage that has ended.
+1. **Mend the two results that are no better than today's:** the federation's tail, and the tills' slowest refills. For the first, run without the liar, and if it is the cause, have a device that is told a long time ask a second node at once, or have the co-signers bound the time. Then run both workloads three times, and the whole of `reconnect.json`.
 2. **Put the room in a frame of the reply,** and the visit in the first request, beside the sync and its question. In the patch they ride on the query and the answer, and only under version 4. Under version 3 a device therefore behaves as in B, with a blind timer, and such a ledger would be worse off than today.
 3. **Small receipts are 72 bytes longer,** so `TestAReceiptWithTenEarlierEntriesFitsIn1200Bytes` fails at 1,209. Either seal the signature only with longer tails, or order a short hand-in with its tail key, under the rule that a false key does nothing. The second would also spare six nodes the unsealing of old receipts.
 4. **Check a rollback to before version 4.** A new tail is rubbish under earlier rules, and must not then bar its payer.
-5. **Have the lab lie in the new ways:** cutting syncs short, forging relays, and denying room quickly. Its slow liar denies room, but mostly too late to be heard. Teach the simulation, the ledger's random test and `checks/protocol` the two new commands.
+5. **Have the lab lie in the new ways:** cutting syncs short, forging relays, and denying room quickly. Its slow liar denies room, but only slowly. Teach the simulation, the ledger's random test and `checks/protocol` the two new commands.
 6. **Bound what two liars can do in turn.** A device shuns only the last node that put it off. Then rewrite the 110 s in SECURITY.md.
 7. **Run a device of each earlier release** against the new nodes, and the links on thin lines. Neither was done.
 8. **Find a node's CPU.** Ordering each entry once only keeps it where it was. The target of 0.7 needs cheaper reads.
