@@ -19,7 +19,7 @@ import (
 
 // twoOfThree has two more stewards beside the founder, whose keys are ada.key
 // and ben.key. Any two must sign.
-func twoOfThree(t *testing.T) *world {
+func twoOfThree(t *testing.T, amendments ...func(*protocol.Charter)) *world {
 	keys := map[string]ed25519.PrivateKey{}
 	w := ownWorld(t, local.Spec{Nodes: 4, Amend: func(charter *protocol.Charter) {
 		for _, name := range []string{"ada", "ben"} {
@@ -27,6 +27,9 @@ func twoOfThree(t *testing.T) *world {
 			charter.Stewards = append(charter.Stewards, protocol.Steward{Name: name, Key: protocol.PublicKeyOf(keys[name])})
 		}
 		charter.Threshold = 2
+		for _, amend := range amendments {
+			amend(charter)
+		}
 		charter.Sign(keys["ada"])
 	}})
 	for name, key := range keys {
@@ -61,9 +64,9 @@ func TestOrdersAreSignedOneStewardAtATimeAndTakeEffectOnce(t *testing.T) {
 	w.equal("the limit after a replayed order", w.do("balance --device phone").Limit, 200_00)
 
 	w.write("members.csv", membersCSV(500))
-	w.refused("not_allowed", "account import STEWARD members.csv")
+	w.refused("not_allowed", "account import STEWARD members.csv FIGURES")
 	w.do("order sign CHARTER --key ben.key members.import/orders.json")
-	w.do("account import STEWARD members.csv")
+	w.do("account import STEWARD members.csv FIGURES")
 	w.equal("all accounts", w.do("overview STEWARD").Accounts, 501)
 }
 
@@ -91,7 +94,7 @@ func TestDeviceThatWasAwayFollowsAChangeOfCommittee(t *testing.T) {
 	w.equal("the payee's balance", w.balance("shop").Balance, 5_00)
 }
 
-func TestHandoversKeptBesideTheCharterLeadToACommitteeThatIsAllNew(t *testing.T) {
+func TestLong_HandoversKeptBesideTheCharterLeadToACommitteeThatIsAllNew(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("farm", "100.00", "phone")
 	w.do("pay --device phone %s 5.00", w.member("shop", "0"))

@@ -8,6 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
@@ -15,8 +16,13 @@ import (
 
 // refresh syncs the session's device, and keeps what it hears of the account in the device's folder.
 func (s *session) refresh(why client.Reason, keeps *client.Appointment) (client.Exchanged, error) {
-	plan := client.Plan{Why: why, Keeps: keeps, Lines: recentPayments, Till: true, Card: true}
+	plan := client.Plan{Why: why, Keeps: keeps, Lines: recentPayments, Till: true, Card: true, Behind: showBacklog()}
+	show := showLines()
+	plan.Filling = func(c sales.Catching) { show(c.Fetched, c.BackTo) }
 	r, err := member.Account{Device: s.device}.Sync(s.ctx, s.Client, plan)
+	if !r.Refilled {
+		err = withBacklog(err, s.device)
+	}
 	if err != nil && (r.Refilled || r.Account != nil) {
 		slog.Warn("the device synced, but its history and bills may not be up to date", "error", err)
 	}
@@ -24,11 +30,10 @@ func (s *session) refresh(why client.Reason, keeps *client.Appointment) (client.
 }
 
 func (s *session) readAccount() (*protocol.AccountView, error) {
-	view, err := s.reader().Account(s.ctx, s.account)
-	if err == nil && s.device != nil {
-		_ = s.KeepAccount(s.ctx, s.device, view) // the next sync brings it too
+	if s.device == nil || s.account != s.device.Identity().Account {
+		return s.reader().Account(s.ctx, s.account)
 	}
-	return view, err
+	return s.KeepAccount(s.ctx, s.device)
 }
 
 // ago gives a time with its age.

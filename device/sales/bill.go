@@ -118,6 +118,7 @@ type part struct {
 	progress  Progress
 	anonymous bool
 	amount    protocol.Amount
+	rest      protocol.Amount // see paid
 	due       protocol.Amount // when it was asked for, by its reference
 	round     int
 }
@@ -128,9 +129,9 @@ func (t *Table) partsOf(to protocol.AccountID, ref string) (parts []part) {
 	own := t.unlisted(word, func(e *protocol.Entry) bool { return strings.HasPrefix(e.Ref, ref) })
 	for _, s := range slices.AppendSeq(slices.Collect(own), t.billed(to, ref)) {
 		if first, due, round := splitRef(s.Ref); first == ref && s.To == to && !s.isRefund() {
-			s = t.forItsBill(s)
+			s, rest := t.paid(s)
 			v := t.judge(s)
-			parts = append(parts, part{s, v.Progress, !v.Listed && s.Has(Shown) && t.received(s).Anonymous(), s.Amount, due, round})
+			parts = append(parts, part{s, v.Progress, !v.Listed && s.Has(Shown) && t.received(s).Anonymous(), s.Amount, rest, due, round})
 		}
 	}
 	return parts
@@ -161,8 +162,6 @@ type Tally struct {
 	Due     protocol.Amount `json:"due"`
 }
 
-func (t Tally) held() protocol.Amount { return t.Paid + t.Pending }
-
 // inParts reports whether the bill was not paid exactly and in one payment.
 func (t Tally) inParts() bool { return t.Asked > 0 && (t.Parts != 1 || t.Paid+t.Pending != t.Asked) }
 
@@ -170,7 +169,7 @@ func (t Tally) inParts() bool { return t.Asked > 0 && (t.Parts != 1 || t.Paid+t.
 func tally(parts []part, asked protocol.Amount) Tally {
 	t := Tally{Asked: asked}
 	for _, p := range parts {
-		if t.Asked = max(t.Asked, p.due); p.progress.good() {
+		if t.Asked, t.Pending = max(t.Asked, p.due), t.Pending+p.rest; p.progress.good() {
 			t.Paid, t.Parts = t.Paid+p.amount, t.Parts+1
 		} else if p.progress == Pending {
 			t.Pending, t.Parts = t.Pending+p.amount, t.Parts+1
@@ -242,7 +241,7 @@ func leftOf(due protocol.Amount, parts []part) protocol.Amount {
 	left, after := due, protocol.Amount(0)
 	for _, p := range parts {
 		if p.progress != Refused {
-			after += p.amount
+			after += p.amount + p.rest
 		}
 		left = min(left, p.due-after)
 	}
@@ -295,10 +294,7 @@ func (t *Table) Collect(ref string, asked protocol.Amount) Collected {
 		t.Ask(t.Account, ref, asked, "")
 	}
 	asked = max(asked, b.asked)
-	c := Collected{Tally: tally(t.lessRefunds(believed(parts, asked)), asked), Ref: ref, Note: b.note, Round: lastRound(parts)}
-	if issued := t.lastSaid(ref); issued != nil && issued.Asked > 0 {
-		c.Tally = t.reckon(*issued).tally()
-	}
+	c := Collected{Tally: t.asBill(ref, tally(believed(parts, asked), asked).Asked).tally(), Ref: ref, Note: b.note, Round: lastRound(parts)}
 	for i := range parts {
 		c.Payments = append(c.Payments, t.describe(parts[i].Sale, t.judge(parts[i].Sale)))
 		parts[i].progress = Saved // payers count every part as paid, even a refused or refunded one
@@ -309,18 +305,11 @@ func (t *Table) Collect(ref string, asked protocol.Amount) Collected {
 	return c
 }
 
-// paidWithout reports whether a bill is paid, or soon may be, without one of its payments. A refund of some of a paid bill does not open it again.
-func (t *Table) paidWithout(id string, amount protocol.Amount, sum Collected) bool {
-	if issued := t.lastSaid(sum.Ref); issued != nil && issued.Asked > 0 {
-		b := t.reckon(*issued)
-		b.Payments = slices.DeleteFunc(b.Payments, func(p Transfer) bool { return p.ID == id })
-		return b.covered()
-	}
-	// Nothing says when a plain request's refunds were made. But one that had to be paid again has begun a new round.
-	parts := t.income(sum.Ref)
-	others := slices.DeleteFunc(sinceRound(lastRound(parts), parts), func(p part) bool { return p.ID() == id })
-	had, kept := tally(others, 0).held(), tally(t.lessRefunds(others), 0).held()
-	return sum.held()-amount >= sum.Asked || had >= sum.Asked && had-kept < sum.Asked
+// paidWithout reports whether a bill is paid, or soon may be, without one of its payments.
+func (t *Table) paidWithout(id string, sum Collected) bool {
+	b := t.asBill(sum.Ref, sum.Asked)
+	b.Payments = slices.DeleteFunc(b.Payments, func(p Transfer) bool { return p.ID == id })
+	return b.lacks() == 0
 }
 
 // Count notes that the seller is being told of some parts of a bill, so that their receipts buy no goods again.
@@ -329,7 +318,7 @@ func (t *Table) Count(ref string, told func(*Sale) bool) (before bool, taken []s
 	taken = []string{}
 	for _, p := range t.income(FirstRef(ref)) {
 		if s := p.Sale; told(s) {
-			s = cmp.Or(t.get(s.Key), s) // as it is stored; see forItsBill
+			s = cmp.Or(t.get(s.Key), s) // as it is stored; see paid
 			if before = before || s.Has(Counted); s.Has(Shown) {
 				taken = append(taken, s.ID())
 			}

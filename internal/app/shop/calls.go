@@ -158,9 +158,10 @@ func (s *Service) pay(c *call) (_ any, err error) {
 
 func (s *Service) refund(c *call) (any, error) {
 	var in struct {
-		ID      string          `json:"id"`
-		Payment string          `json:"payment"`
-		Amount  protocol.Amount `json:"amount"`
+		ID       string          `json:"id"`
+		Payment  string          `json:"payment"`
+		Amount   protocol.Amount `json:"amount"`
+		Discount bool            `json:"discount"`
 	}
 	if err := c.read(maxBody, &in); err != nil {
 		return nil, err
@@ -175,6 +176,7 @@ func (s *Service) refund(c *call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	draft.Discount = in.Discount
 	return s.save(c, in.ID, draft)
 }
 
@@ -245,13 +247,14 @@ type status struct {
 	Waiting   int                `json:"receipts_waiting"`
 	Stopped   protocol.Code      `json:"stopped,omitzero"`
 	Notices   []device.Notice    `json:"notices,omitempty"`
-	lastSync
+	standing
 }
 
 func (s *Service) status(*call) (any, error) {
 	return inTurn(s.turns, func(a member.Account) (status, error) {
 		d, statusErr := a.Device.Status()
 		notices, err := a.Device.Notices()
-		return status{d.Account, d.Device, d.Saved, d.Confirmed, d.Remaining, d.Waiting, d.Stopped, notices, *s.lastSync.Load()}, cmp.Or(statusErr, err)
+		standing, _ := s.standing(a) // a damaged table must not hide the rest
+		return status{d.Account, d.Device, d.Saved, d.Confirmed, d.Remaining, d.Waiting, d.Stopped, notices, standing}, cmp.Or(statusErr, err)
 	})
 }

@@ -271,7 +271,9 @@ func TestAReceiptThatWasDatedAheadIsNotNewWhenItsDateComes(t *testing.T) {
 	}
 	ahead.sync()
 	till.sync()
-	fixture.Must(till.FillHistory(t.Context(), None{}))
+	for till.view().HistoryLacks {
+		fixture.Must(till.FillHistory(t.Context(), None{}))
+	}
 	n.Pass(2 * day)
 	require.Equal(t, device.WrongTill, till.take(receipt, &fare).Pending)
 }
@@ -291,4 +293,13 @@ func TestAPaidBillIsNotOwedAgainWhenItsLastPartScrollsAway(t *testing.T) {
 	for _, p := range everyPayment(main.Wallet) {
 		require.Zero(t, p.Owed)
 	}
+}
+
+func TestAReadBetweenSyncsCutsACappedGrant(t *testing.T) {
+	n := newTown(t)
+	p := n.member()
+	require.Greater(t, p.view().Remaining, protocol.Amount(10_00))
+	n.Order(protocol.Action{Kind: protocol.CapDevice, Account: p.Wallet.account(), Device: p.id(), Amount: 10_00})
+	fixture.Must(p.HasNews(t.Context(), None{}))
+	require.Equal(t, protocol.Amount(10_00), p.view().Remaining)
 }

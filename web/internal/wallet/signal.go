@@ -42,7 +42,7 @@ func (w *Wallet) online(ctx context.Context, limit time.Duration, job func(conte
 // linkOptions are what the wallet knows of its link, for each new client.
 func (w *Wallet) linkOptions() client.Options {
 	book, _ := w.notebook.Read() // without it, the wallet only calls more nodes
-	return client.Options{Handshake: cmp.Or(w.timedHandshake(), book.Handshake), Greeting: w.config.Greeting, Random: w.config.Random, Experience: &w.experience}
+	return client.Options{Handshake: cmp.Or(w.timedHandshake(), book.Handshake), Greeting: w.config.Greeting, Cold: w.config.Cold, Random: w.config.Random, Experience: &w.experience}
 }
 
 // Hurry tells the latest sync that something is waiting behind it.
@@ -87,11 +87,10 @@ func (w *Wallet) Trouble(context.Context, None) (client.Trouble, error) {
 	return trouble, nil
 }
 
-// readAccount reads the wallet's account for a member who is waiting. It keeps
-// nothing, because only a sync knows which receipts a balance includes.
+// readAccount reads the wallet's account for a member who is waiting.
 func (w *Wallet) readAccount(ctx context.Context) (view *protocol.AccountView, err error) {
 	err = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
-		view, err = c.ReaderOf(w.device).Account(ctx, w.account())
+		view, err = c.ReadAccount(ctx, w.device, 0)
 		return err
 	})
 	return view, err
