@@ -631,3 +631,8 @@ Three tests were wrong, and now ask for something else. We accepted each.
 The test of a payee that loses its signal has other lengths of outage and a tighter limit, and passes with the old lengths too. The README's tour lost two commands, whose messages another test has.
 A new test of a vendor in a liar's line demands 6 s, where for a time it demanded 3; it followed a design that was tried and undone.
 The simulation's operators take one more step, when the drafter [asks for it](bugs/1861-only-the-outgoing-nodes-had-the-handover.md). Two long tests now run by themselves, with the same limits and under the race detector.
+
+## The first check of version 4
+
+`make check-outside` ran on 22df4022 with seed 4100271, two parts at a time on a crowded machine. Every part held, and so did the upgrades from 1.0.0, 2.0.0 and 3.0.0. 141 showed, as expected.
+Every doctoring that applied was caught. The fix of [bug 3232](bugs/3232-one-payment-counts-for-twin-orders.md) came after that build.
