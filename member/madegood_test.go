@@ -57,12 +57,12 @@ func TestATillForStaffHearsThatATypedReceiptWhichItKeepsIsMadeGood(t *testing.T)
 }
 
 // madeGoodBehindAGap returns what a shop has after the sale r was made good, and that or its rival r2 was then confirmed.
-func madeGoodBehindAGap(t *testing.T, confirmed string) string {
+func madeGoodBehindAGap(t *testing.T, confirmed string, how ...string) string {
 	w := newWorld(t)
 	w.plays("open shop 0.00 till second", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 100.00 office", "backup",
 		"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till bills 10.00 named a as q", "second bills 10.00 named b as q2",
 		"phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes "+confirmed, "restore", "till syncs",
-		"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till", "till syncs", "stall syncs", "second syncs")
+		"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till "+strings.Join(how, " "), "till syncs", "stall syncs", "second syncs")
 	require.EqualValues(t, 2, w.live.Account(w.accounts["ana"]).Devices[0].Tip)
 	return w.plays("balance shop")
 }

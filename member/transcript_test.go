@@ -183,6 +183,9 @@ func (w *world) play(s step) string {
 			require.NoError(w, a.ReadClaim(fixture.Must(w.phones[s.after("off")].Sale(fmt.Sprintf("%d:%d", a.Spend.Device, a.Spend.Seq))).Claim))
 			require.NotZero(w, a.Sale)
 		}
+		if slices.Contains(s, "unsigned") {
+			a.Proof = nil
+		}
 		if slices.Contains(s, "from") {
 			a.Kind, a.Account = protocol.ChargePayer, w.accounts[s.after("from")]
 		}
