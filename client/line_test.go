@@ -218,6 +218,7 @@ func TestABacklogTakesLittleLongerThanItsBytes(t *testing.T) {
 		simulate(t, func(t *testing.T, n *network) {
 			payer, r, began := n.withBacklog(4000), n.radio(c.kbits, c.rtt, 0), time.Now()
 			fixture.Must(r.client().Sync(patiently(t), payer.Device, 0))
+			require.LessOrEqual(t, len(r.methods), c.commands+2, "with the statuses that gauge the line")
 			require.LessOrEqual(t, len(slices.DeleteFunc(r.methods, func(m wire.Method) bool { return m == wire.Status })), c.commands)
 			require.Less(t, time.Since(began), time.Duration(r.moved[up])*12*ms/time.Duration(c.kbits)+time.Second)
 			require.Equal(t, 1, r.mostLarge)

@@ -28,4 +28,4 @@ It read each change, and ran only the transcripts and the test of a backlog.
 - The tests of a storm, of trust, of a rush and of a loss, the fronted test and the check of an upgrade are as strict as before.
 - The liar in `checks/commands/network.py` is too. It and two of those tests drop a visit's query, so they never put a fault on the combined reply.
 - The transcripts of refunds and losses are as strict, for the new meanings. Two of the latter now expect a further `bill.accepted`.
-- The test of a backlog's cost, which no release had, no longer counts requests for a status, so it is weaker. One of its three lines makes three commands and two such requests, against a bound of three. Its bound on time is unchanged.
+- The test of a backlog's cost, which no release had, no longer counts requests for a status, so it is weaker. One of its three lines makes three commands and two such requests, against a bound of three. Its bound on time is unchanged, and it now allows two calls beyond its commands.
