@@ -153,3 +153,15 @@ func TestAFalseReceiptNumberDoesNotPayTwice(t *testing.T) {
 	require.Equal(t, "10.00", w.plays("stall syncs", "till syncs", "till syncs", "balance shop"))
 	require.EqualValues(t, 2, w.live.Account(w.accounts["ana"]).Devices[0].Tip)
 }
+
+func TestASaleThatIsMadeGoodByItsNumberAloneIsNotTakenForItsConfirmedRival(t *testing.T) {
+	for tills, seller := range map[string]string{"till": "till", "till second": "second"} {
+		w := newWorld(t)
+		w.plays("open shop 0.00 "+tills, "open ana 20.00 phone", "open boss 200.00 office", "office pays ana 50.00", "office syncs",
+			"till listens", "till bills 10.00 named a as q", seller+" requests 7.00 as q2", "phone copied as twin", "phone pays q as r", "twin pays q2 as r2",
+			"till takes r", "phone syncs", "till syncs", seller+" takes r2", seller+" syncs", seller+" syncs", "till tells",
+			"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r2 from ana", "till syncs")
+		require.Equal(t, "incoming.confirmed 7.00", w.plays("till tells with amounts"), tills)
+		require.Equal(t, "17.00", w.plays("balance shop"))
+	}
+}

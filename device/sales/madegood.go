@@ -189,6 +189,9 @@ func (t *Table) claimedBy(line *Sale) *Sale {
 	if line.Kind == protocol.MovedByMakingGood && line.To == t.Account || line.Kind == protocol.MovedByRecouping && line.From == t.Account {
 		id, _ := protocol.ParseSpend(line.Ref)
 		for s := range t.under(spendKey(byNumber, id)...) {
+			if line.Kind == protocol.MovedByMakingGood && t.judge(s).Listed && s.Line.Stamp.Height < line.Line.Stamp.Height {
+				continue // it was paid already, so the line is for a rival under its number
+			}
 			may, named := line.Extension.Claims(&s.Entry)
 			mine := named || !t.hasOtherTills() || t.judge(s).Progress != Refused || t.standIn(s) != nil
 			if may && mine && s.Has(Shown) && s.Receipt.Found&unproven == 0 && !s.mayBeForged() {
