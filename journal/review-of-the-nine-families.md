@@ -29,3 +29,10 @@ It read each change, and ran only the transcripts and the test of a backlog.
 - The liar in `checks/commands/network.py` is too. It and two of those tests drop a visit's query, so they never put a fault on the combined reply.
 - The transcripts of refunds and losses are as strict, for the new meanings. Two of the latter now expect a further `bill.accepted`.
 - The test of a backlog's cost, which no release had, no longer counts requests for a status, so it is weaker. One of its three lines makes three commands and two such requests, against a bound of three. Its bound on time is unchanged, and it now allows two calls beyond its commands.
+
+## The first reviewer's late report
+
+It also found [3234](bugs/3234-a-rivals-money-told-as-a-paid-bill.md), whose fix came after the outside checks and has had no second reader. It left two leads.
+
+- If 4.00 of a sale of 10.00 is made good and refunded, the bill opens. When the receipt is confirmed after all, so is the bill, with 6.00 held. That follows the rule that a payment of the whole bill pays it until all of it is refunded, but a seller may not expect it.
+- By reading only: a device that pledges, pays a part and loses signal may make another device's payment of the rest fail with `pledged`.
