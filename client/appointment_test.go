@@ -1,15 +1,14 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -23,16 +22,12 @@ type outage struct {
 	shop, payer, gone     member
 	began, ends, ledgerAt time.Time
 
-	// wait is how the shop's first node ends a wait. The other nodes, and that one if this is nil, are honest.
-	wait  func(context.Context, Wait) (Advice, error)
-	first protocol.Node
-	// line is how long the nodes take to wake the shop after the rush.
-	line time.Duration
+	// room, if it is set, is what a node says of its room. The hand-ins that it passes over do not reach the ledger.
+	room func(protocol.Node, *protocol.Query) protocol.Room
 	// frozen says that only a command or a wait makes a block, and slow that no read ends.
-	frozen, slow        bool
-	waits, reads, syncs int
-	notices             []byte
-	beforeSync          func()
+	frozen, slow bool
+	reads, syncs int
+	beforeSync   func()
 }
 
 func newOutage(n *network, lasts time.Duration) *outage {
@@ -69,37 +64,14 @@ func (o *outage) Read(ctx context.Context, node protocol.Node, query []byte) ([]
 	} else if o.reads++; !o.frozen {
 		o.catchUp()
 	}
-	return o.network.Read(ctx, node, query)
-}
-
-func (o *outage) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advice, error) {
-	if o.waits++; o.waits == 1 {
-		o.first = node
+	q := fixture.Must(protocol.DecodeQuery(o.Founding.Ledger, query))
+	if o.room == nil || q.Visit == protocol.NoVisit {
+		return o.network.Read(ctx, node, query)
 	}
-	if wait.For = min(wait.For, LongestCall); o.wait != nil && node.Key == o.first.Key {
-		return o.wait(ctx, wait)
-	}
-	o.catchUp()
-	q := fixture.Must(protocol.VerifyQuery(o.Founding.Ledger, wait.Query))
-	if o.Rush() && (clienttest.Nodes{Committee: o.Committee}).IsOver(wait, *q, true) {
-		return Advice{Word: ReadNow, RushFor: time.Second}, nil
-	} else if left := time.Until(o.ends) + o.line; left <= wait.For {
-		return Advice{Word: ReadNow}, throttle.Sleep(ctx, left)
-	}
-	err := throttle.Sleep(ctx, wait.For)
-	return o.advise(NotYet), err
-}
-
-// advise gives a word with the best notices that the nodes have signed. Once they have woken all, those grow old.
-func (o *outage) advise(word Word) Advice {
-	if time.Since(o.ends) < o.line {
-		o.catchUp()
-		o.notices = o.Notices(!o.Rush(), time.Since(o.began))
-	}
-	if time.Now().Before(o.ends) {
-		return Advice{Word: word, RushFor: time.Second, Notices: o.notices}
-	}
-	return Advice{Word: word, Notices: o.notices}
+	room := o.room(node, q)
+	q.HandIns = q.HandIns[:len(q.HandIns)-room.PassedOver]
+	answer, err := o.network.Read(ctx, node, q.Encode(o.Founding.Ledger))
+	return room.Before(answer), err
 }
 
 func (o *outage) client() *Client { return New(o.Founding, o, Options{Random: o.random}) }
@@ -120,84 +92,6 @@ func (o *outage) settle() (last Exchanged, returns int) {
 	return last, returns
 }
 
-func TestAPayeeComesBackOnceWhenItsNodeSaysThatTheRushIsOver(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, 10*time.Minute)
-		first := o.visit(nil)
-		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
-		require.Zero(t, time.Since(o.ends))
-		require.Equal(t, []int{1, 15}, []int{o.reads, o.waits}, "waiting takes one call every 20 to 50 s, and no read")
-		o.payer.sync()
-		o.gone.sync()
-		r := fixture.Must(o.client().Exchange(n.soon(), o.shop.Device, Plan{Keeps: first.Appointment, Lines: 5}))
-		require.Equal(t, 1, o.syncs, "a return only reads")
-		require.Equal(t, []any{true, 2, 2, protocol.Amount(10)}, []any{r.Refilled, len(r.Settled.Paid), len(r.News), r.Account.Balance})
-		require.Nil(t, r.Appointment)
-		require.False(t, r.Quiet, "it is one of a crowd")
-		require.True(t, o.visit(nil).Quiet)
-	})
-}
-
-func TestWhateverOneNodeSaysOfAWaitReceiptsSettleWithinTwoMinutesAndAtLittleCost(t *testing.T) {
-	var o *outage
-	say := func(advice Advice, err error) func(context.Context, Wait) (Advice, error) {
-		return func(context.Context, Wait) (Advice, error) { return advice, err }
-	}
-	// A liar has true notices to show while the rush lasts.
-	show := func(advice Advice, holds bool) func(context.Context, Wait) (Advice, error) {
-		return func(ctx context.Context, wait Wait) (_ Advice, err error) {
-			if holds {
-				err = throttle.Sleep(ctx, wait.For+9*time.Second)
-			}
-			advice.Notices = o.advise(NotYet).Notices
-			return advice, err
-		}
-	}
-	for name, wait := range map[string]func(context.Context, Wait) (Advice, error){
-		"nothing":                        func(ctx context.Context, _ Wait) (Advice, error) { return Advice{}, throttle.Sleep(ctx, never) },
-		"not yet, late, with notices":    show(Advice{Word: NotYet, RushFor: time.Hour}, true),
-		"not yet, at once, with notices": show(Advice{Word: NotYet}, false),
-		"stay away, with notices":        show(Advice{RushFor: time.Hour, StayAway: time.Hour}, false),
-		"stay away, late, with notices":  show(Advice{RushFor: time.Hour, StayAway: time.Hour}, true),
-		"not yet, at once":               say(Advice{Word: NotYet}, nil),
-		"there is still a rush":          say(Advice{Word: NotYet, RushFor: time.Hour}, nil),
-		"now, at once":                   say(Advice{Word: ReadNow}, nil),
-		"stay away for a day":            say(Advice{RushFor: 1000 * time.Hour, StayAway: 24 * time.Hour}, nil),
-		"an unknown word":                say(Advice{Word: 200}, nil),
-		"it hangs up":                    say(Advice{}, errors.New("connection reset")),
-		"it is busy":                     say(Advice{}, protocol.Busy.Err()),
-		"it is catching up":              say(Advice{}, protocol.Unavailable.Err()),
-		"it is of version 1":             say(Advice{}, protocol.Malformed.Err()),
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, n *network) {
-				o = newOutage(n, 4*time.Minute)
-				o.wait = wait
-				last, returns := o.settle()
-				require.WithinRange(t, time.Now(), o.ends, o.ends.Add(105*time.Second))
-				require.Len(t, last.News, 2)
-				require.LessOrEqual(t, returns, 3)
-				require.LessOrEqual(t, o.syncs, 2, "the second is for the income from the hand-ins")
-				require.LessOrEqual(t, o.waits, 90)
-			})
-		})
-	}
-}
-
-func TestAfterAShortRushALiarHoldsAPayeeOnlyBriefly(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		for lasts := 18 * time.Second; lasts < 45*time.Second; lasts += 5 * time.Second {
-			o := newOutage(n, lasts)
-			o.wait = func(ctx context.Context, wait Wait) (Advice, error) {
-				err := throttle.Sleep(ctx, wait.For)
-				return o.advise(NotYet), err
-			}
-			o.settle()
-			require.Less(t, time.Since(o.ends), 26*time.Second)
-		}
-	})
-}
-
 // busy gives the shop 600 more receipts, of which two thirds are from a payer who has synced.
 func (o *outage) busy() *outage {
 	early := o.newMember(1000)
@@ -208,100 +102,83 @@ func (o *outage) busy() *outage {
 	return o
 }
 
-func TestAPayeeThatLosesASeatWhichItHasJustFoundSoonAsksAgain(t *testing.T) {
+func noRoom(_ protocol.Node, q *protocol.Query) protocol.Room {
+	return protocol.Room{PassedOver: len(q.HandIns), ComeBack: protocol.PeriodOf(time.Hour)}
+}
+
+func TestInARushAPayeeSettlesInOneVisitIfTheNodeHasRoom(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		for range 5 {
-			o := newOutage(n, 10*time.Second)
-			o.wait = func(context.Context, Wait) (Advice, error) {
-				if time.Now().Before(o.ends) {
-					return Advice{StayAway: time.Until(o.ends), Notices: o.advise(NoSeat).Notices}, nil
-				}
-				return Advice{}, errors.New("connection reset")
-			}
-			o.settle()
-			require.Less(t, time.Since(o.ends), 4*time.Second)
+		o, most := newOutage(n, time.Hour), 0
+		o.room = func(_ protocol.Node, q *protocol.Query) protocol.Room {
+			most = max(most, len(q.HandIns))
+			return protocol.Room{Take: 1}
 		}
+		last, returns := o.settle()
+		require.Equal(t, []int{2, 2, 0, 1}, []int{len(last.Paid), last.HandedIn, returns, most})
 	})
 }
 
-func TestAfterARushABusyPayeeLearnsItsFatesFirstAndItsNewsWhenTheNodeIsIdle(t *testing.T) {
-	for name, c := range map[string]struct{ idleIn, least, most time.Duration }{
-		"an honest node": {10 * time.Second, 10 * time.Second, 10 * time.Second},
-		"a liar":         {never, 30 * time.Second, time.Minute},
+func TestAPayeeThatIsToldThereIsNoRoomUploadsNothingAndKeepsItsTime(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o, began := newOutage(n, time.Hour), time.Now()
+		o.room = func(_ protocol.Node, q *protocol.Query) protocol.Room {
+			if q.Visit == protocol.ReturnVisit {
+				return protocol.Room{Take: 2}
+			}
+			require.Empty(t, q.HandIns)
+			return protocol.Room{ComeBack: 7000}
+		}
+		last, returns := o.settle()
+		require.Equal(t, []any{2, 1, 7 * time.Second}, []any{len(last.Paid), returns, time.Since(began)})
+	})
+}
+
+func TestWithNoRushNoNodeCanPutAPayeeOff(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, 0)
+		o.room = noRoom
+		n.Pass(time.Minute)
+		last, returns := o.settle()
+		require.Equal(t, []int{2, 0}, []int{len(last.Paid), returns})
+	})
+}
+
+func TestInARushALiarPutsAPayeeOffOnceAndForAMinute(t *testing.T) {
+	for name, lie := range map[string]func(protocol.Node, *protocol.Query) protocol.Room{
+		"before the upload": noRoom,
+		"after it": func(node protocol.Node, q *protocol.Query) protocol.Room {
+			room := noRoom(node, q)
+			room.Take = 2
+			return room
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
-				o := newOutage(n, 10*time.Second).busy()
-				o.wait = func(ctx context.Context, wait Wait) (Advice, error) {
-					return Advice{Word: ReadNow}, throttle.Sleep(ctx, map[Until]time.Duration{UntilCalm: time.Until(o.ends), UntilIdle: c.idleIn}[wait.Until])
+				o, began, liar := newOutage(n, time.Hour), time.Now(), protocol.PublicKey{}
+				o.room = func(node protocol.Node, q *protocol.Query) protocol.Room {
+					if liar = cmp.Or(liar, node.Key); node.Key == liar {
+						return lie(node, q)
+					}
+					return protocol.Room{Take: 2}
 				}
-				fates := o.visit(o.visit(nil).Appointment)
-				require.Equal(t, []any{202, protocol.Amount(610), 0, 1}, []any{len(fates.Paid), fates.Account.Balance, len(fates.News), o.syncs})
-				news := o.visit(fates.Appointment)
-				require.WithinRange(t, time.Now(), o.ends.Add(c.least), o.ends.Add(c.most))
-				require.Equal(t, []any{5, protocol.Amount(1610)}, []any{len(news.News), news.Synced.Remaining}, "the grant counts what was handed in")
-				require.Nil(t, news.Appointment)
+				last, returns := o.settle()
+				require.Equal(t, []any{2, 1, LongestRushWait}, []any{len(last.Paid), returns, time.Since(began)})
 			})
 		})
 	}
-}
-
-func TestAPayeeThatHasUsedUpItsReadsSoonAsksToWaitAgain(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, 10*time.Second)
-		o.wait = func(context.Context, Wait) (Advice, error) {
-			o.wait = nil
-			return Advice{}, &protocol.Error{Code: protocol.Busy, RetryAfter: time.Second}
-		}
-		o.settle()
-		require.Zero(t, time.Since(o.ends))
-	})
-}
-
-func TestHoweverLongTheLineAPayeeStaysInItAndAddsNothingToTheLoad(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, 10*time.Second)
-		o.line = 10 * time.Minute
-		require.NoError(t, o.client().Await(t.Context(), o.visit(nil).Appointment))
-		require.Equal(t, []any{o.line, 1, 1, 16}, []any{time.Since(o.ends), o.reads, o.syncs, o.waits})
-	})
-}
-
-func TestAPayeeThatWasAwayWhenTheRushEndedJoinsTheLine(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, 10*time.Second)
-		o.line, o.wait = 3*time.Minute, func(context.Context, Wait) (Advice, error) {
-			advice := o.advise(NoSeat)
-			o.wait, advice.StayAway = nil, LongestRushWait
-			return advice, nil
-		}
-		require.NoError(t, o.client().Await(t.Context(), o.visit(nil).Appointment))
-		require.Equal(t, []any{o.line, 1}, []any{time.Since(o.ends), o.reads})
-	})
-}
-
-func TestOldProofOfARushDoesNotKeepAPayeeWaiting(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, 10*time.Second)
-		old := o.advise(NotYet)
-		o.frozen, o.wait = true, func(context.Context, Wait) (Advice, error) { return old, nil }
-		o.settle()
-		require.Less(t, time.Since(o.ends), 70*time.Second)
-	})
 }
 
 func TestUnderTheFirstRulesAPayeeComesBackOnATimer(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		n.Committee = ledgertest.Found(ledgertest.Options{Rules: 1})
 		o, began := newOutage(n, time.Hour), time.Now()
-		o.wait = func(context.Context, Wait) (Advice, error) { return Advice{}, protocol.Malformed.Err() }
 		first := o.visit(nil)
 		o.visit(first.Appointment)
-		require.Equal(t, []any{first.ComeBack, 1, 2}, []any{time.Since(began), o.waits, o.reads})
+		require.Equal(t, []any{first.ComeBack, 2}, []any{time.Since(began), o.reads})
 	})
 }
 
-func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
+func TestAReturnBringsNewsThatNeedsTheDevice(t *testing.T) {
 	for name, c := range map[string]struct {
 		happen func(*outage) (check func(*testing.T, Exchanged))
 		syncs  int
@@ -339,7 +216,7 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 				r := o.visit(first.Appointment)
 				check(t, r)
 				require.Equal(t, []any{c.syncs, true}, []any{o.syncs, r.Synced.Rush})
-				require.LessOrEqual(t, time.Since(began), LongestCall)
+				require.LessOrEqual(t, time.Since(began), LongestRushWait)
 			})
 		})
 	}
@@ -348,7 +225,6 @@ func TestAWaitEndsEarlyForNewsThatNeedsTheDevice(t *testing.T) {
 func TestABalanceFromARefillAfterTheReadCountsNoReceiptThatStillWaits(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o, rich := newOutage(n, time.Hour), n.newMember(1000)
-		o.wait = func(context.Context, Wait) (Advice, error) { return Advice{Word: ReadNow}, nil }
 		first := o.visit(nil)
 		rich.pay(o.shop, 500)
 		rich.sync()

@@ -179,10 +179,6 @@ func TestOnlyFreshNoticesOfABusyCommitteeMakeADeviceHoldItsCopies(t *testing.T) 
 	}
 }
 
-func TestOnceNodesAreFullEvenAShortRushHasTheLongestTerm(t *testing.T) {
-	require.Equal(t, []time.Duration{20 * time.Second, 70 * time.Second}, []time.Duration{TermOf(protocol.Notice{}), TermOf(protocol.Notice{Full: true})})
-}
-
 // A jam hangs up on every caller after three seconds, until it clears.
 type jam struct {
 	*outage

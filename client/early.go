@@ -127,7 +127,7 @@ func isRefusal(err error) bool { return (&reply[struct{}]{err: err}).refusal() !
 // firstQuestion returns the update that will follow a refill, or nil if it is too long to go with it.
 func (x *exchange) firstQuestion() *protocol.Query {
 	status, err := x.device.Status()
-	if err != nil || status.Waiting > mostEarlyReceipts || status.Stopped != protocol.OK || x.rush {
+	if err != nil || status.Waiting > mostEarlyReceipts || status.Stopped != protocol.OK {
 		return nil
 	}
 	kept, err := x.device.Unsettled()

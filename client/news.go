@@ -8,8 +8,14 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// newsPause is how often a device reads if nodes will not let it wait, or wake it in vain.
-const newsPause = time.Second
+const (
+	// newsPause is how often a device reads if nodes will not let it wait, or wake it in vain.
+	newsPause = time.Second
+	// LongestCall keeps a call to wait shorter than the minute after which proxies and some browsers give up.
+	LongestCall = 50 * time.Second
+	// waitGrace is how long after that a device keeps a call open, at most.
+	waitGrace = 10 * time.Second
+)
 
 // AwaitNews returns once the statement has a line above a height, as f+1 nodes have signed. It waits
 // at f+1 nodes, so one of them is honest and tells it at once. It also returns once the device has heard of a loss. It holds no lock on the device.
@@ -74,7 +80,7 @@ func (c *Client) firstWord(ctx context.Context, id device.Identity, q protocol.Q
 	for _, i := range c.rank(committee)[:cap(heard)] {
 		node := committee.Nodes[i]
 		q.Node, q.Time = node.Key, c.ledgerTime()
-		wait := Wait{Query: protocol.SignQuery(roster.Ledger, id.Key, q), Until: UntilNews, For: LongestCall, Plain: true}
+		wait := Wait{Query: protocol.SignQuery(roster.Ledger, id.Key, q), For: LongestCall}
 		go func() {
 			advice, err := c.transport.Wait(ctx, node, wait)
 			if err != nil && ctx.Err() == nil {

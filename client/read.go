@@ -141,7 +141,7 @@ func (r Reader) update(ctx context.Context, q protocol.Query) (u witnessed, err 
 	_, err = r.moveOn(ctx, &q, func(r Reader, ctx context.Context, q protocol.Query) (_ *protocol.View, err error) {
 		u, err = read(ctx, r, q, func(roster *protocol.Roster, q *protocol.Query, raw []byte) (witnessed, error) {
 			update, err := roster.VerifyUpdate(q, raw)
-			return witnessed{update, protocol.NewWitness(q, raw)}, err
+			return witnessed{Update: update, witness: protocol.NewWitness(q, raw)}, err
 		})
 		return nil, err
 	})
@@ -162,10 +162,13 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify verifie
 	call := func(ctx context.Context, node protocol.Node) (answer T, _ string, err error) {
 		q := q
 		q.Node, q.Time = node.Key, c.ledgerTime()
-		raw, err := r.readFrom(ctx, node, &q)
+		var room *Room
+		raw, err := r.readFrom(context.WithValue(ctx, roomKey{}, &room), node, &q)
 		if err == nil {
 			if answer, err = verify(c.Roster(), &q, raw); err != nil {
 				err = lieUnlessNewer(err)
+			} else if u, isUpdate := any(&answer).(*witnessed); isUpdate && room != nil {
+				u.room, room.node = room, node
 			}
 		}
 		// The committee may have changed since the sync, and only a status would say so.

@@ -86,50 +86,6 @@ func TestADeviceThatComesBackByItselfTakesOnePlaceInACrowd(t *testing.T) {
 	})
 }
 
-func TestADeviceLeavesItsReadsOnlyUntilTheCrowdIsRefilled(t *testing.T) {
-	for name, c := range map[string]struct {
-		receipts                        int
-		queued, crowdLasts, least, most time.Duration
-	}{
-		"a crowd":                     {200, 6 * time.Second, 10500 * ms, 10500 * ms, 11500 * ms},
-		"the first of a crowd":        {200, 50 * ms, 10500 * ms, 10500 * ms, 11500 * ms},
-		"a crowd, and few receipts":   {1, 6 * time.Second, 10500 * ms, 0, 0},
-		"a node that feigns a crowd":  {200, 50 * ms, never, 0, 2 * time.Second},
-		"the same, over a slow link":  {200, 20 * time.Second, never, 0, 10 * time.Second},
-		"a slow link, and no crowd":   {200, 6 * time.Second, 0, 0, 0},
-		"a crowd that lasts long":     {200, 20 * time.Second, 40 * time.Second, 40 * time.Second, 41 * time.Second},
-		"a crowd that lasts for ever": {200, 20 * time.Second, 2 * never, 42 * time.Second, 70 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, n *network) {
-				payer, shop := n.newMember(1000), n.newMember(0)
-				for range c.receipts {
-					fixture.Must(shop.Receive(payer.pay(shop, 1)))
-				}
-				payer.sync()
-				n.rush()
-				n.set(manner{crowded: c.crowdLasts > 0}, all...)
-				n.busy.Store(c.crowdLasts != never)
-				var refilled time.Time
-				queue, crowd := &link{usual: c.queued}, time.AfterFunc(never, func() { n.set(manner{}, all...) })
-				defer crowd.Stop()
-				r := fixture.Must(n.over(queue, Options{Patience: never}).Exchange(n.soon(), shop.Device, Plan{Refilled: func(Synced) {
-					queue.usual, refilled = 0, time.Now()
-					crowd.Reset(c.crowdLasts)
-				}}))
-				if r.Appointment != nil {
-					require.Equal(t, []any{15 * time.Second, true}, []any{time.Since(refilled), r.Account == nil})
-					require.NoError(t, n.client().Await(t.Context(), r.Appointment))
-					r = fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Keeps: r.Appointment}))
-				}
-				require.WithinRange(t, time.Now(), refilled.Add(c.least), refilled.Add(c.most))
-				_, submits := n.count()
-				require.Equal(t, []int{c.receipts, 1}, []int{len(r.Paid), submits})
-			})
-		})
-	}
-}
-
 func TestNewsThatWasLeftOutComesIfTheRushEndsDuringTheSync(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(10), n.newMember(0)

@@ -20,8 +20,6 @@ type Synced struct {
 	Balance *protocol.Amount
 	// Rush says that payers are syncing in great numbers, so that whatever can wait should.
 	Rush bool
-
-	turn uint64 // counts the device's syncs, from a start that differs between devices
 }
 
 // maxRequests bounds the requests of one sync. A second is needed now and then,
@@ -243,11 +241,7 @@ func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protoco
 			err = cmp.Or(verdict, protocol.Gap).Err()
 		}
 		if err != nil || !offer.More {
-			synced := Synced{Status: status, Refusal: verdict, Balance: f.Balance(offer.Command), Rush: f.Result.Rush}
-			if s := f.Result.Standing; s != nil {
-				synced.turn = uint64(s.Device) + s.Request
-			}
-			return synced, f.Result.Standing, err
+			return Synced{Status: status, Refusal: verdict, Balance: f.Balance(offer.Command), Rush: f.Result.Rush}, f.Result.Standing, err
 		} else if x.plan.Behind != nil {
 			x.plan.Behind(status)
 		}

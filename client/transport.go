@@ -21,7 +21,7 @@ type Transport interface {
 	// Submit sends a command. With a refusal, it still returns the handovers
 	// that came with it: that is how a retired node points to its successors.
 	Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error)
-	// Read sends a signed query, and returns the encoded answer.
+	// Read sends a signed query, and returns the encoded answer. If the node says what room it has, that goes to Offered.
 	Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error)
 	// Status asks how far the node has got.
 	Status(ctx context.Context, node protocol.Node, epoch uint32) (Status, error)
@@ -48,7 +48,7 @@ type Reply struct {
 	Confirmation []byte
 	Handovers    [][]byte
 	Crowded      bool // refills are waiting at the node, so reads should
-	// Answer, if set, returns what Read would have for a visit's query. Its context is only for Receiving.
+	// Answer, if set, returns what Read would have for a visit's query. Its context is only for Receiving and Offered.
 	Answer func(context.Context) ([]byte, error)
 }
 
@@ -59,55 +59,14 @@ type Status struct {
 	Health      string // a JSON object, which nothing proves
 }
 
-// A Wait asks a node to say when the caller should read.
+// A Wait asks a node to say when the caller's statement has news.
 type Wait struct {
-	Query   []byte // a signed update query, which proves the caller's key and says what would be news to it
-	Until   Until
-	For     time.Duration   // how long the caller can wait; the node replies by then, or after LongestCall
-	Balance protocol.Amount // the account's at the last refill, if the query names a Device
-	// Came and Awaited count the caller's receipts that have settled in this rush, and those that have not, if it has just
-	// read and has many. From many such counts the node judges when the rush will end.
-	Came, Awaited uint32
-	// Plain is the form of version 2, which every node knows. It has no counts, and is shown only plain notices.
-	Plain bool
+	Query []byte        // a signed update query, which proves the caller's key and says what would be news to it
+	For   time.Duration // how long the caller can wait; the node replies by then, or after LongestCall
 }
 
-// Until is what a device waits for. After that, it always waits for its turn too.
-type Until byte
-
-const (
-	UntilTurn Until = iota // the node has no refills waiting, and has room for a read
-	UntilCalm              // the rush is over, or something has happened that cannot wait so long
-	UntilNews              // the statement has a line above the query's Since
-	UntilIdle              // the rush is over, and nobody is in line for anything else
-)
-
-// MaxWatched is how many receipts a Wait may name.
-const MaxWatched = 16
-
-// Ripe reports whether the view of a wait's query holds what its device should be woken for. One receipt of several
-// is enough only at the beginning of a call that names its Device, so that a rush does not cost a read for every receipt.
-func (w Wait) Ripe(q *protocol.Query, view *protocol.View, beginning bool) bool {
-	if w.Until == UntilNews {
-		return view.Statement != nil && len(view.Statement.Entries) > 0
-	}
-	settled := 0
-	for i := range view.Spends {
-		if view.Spends[i].Confirmed {
-			settled++
-		}
-	}
-	return settled > 0 && (beginning && q.Device != 0 || settled == len(view.Spends)) ||
-		q.Device != 0 && !(lastRefill{balance: w.Balance}).suits(view.Account, q.Device)
-}
-
-// Advice is what a node says to a Wait. Only its Notices prove anything.
-type Advice struct {
-	Word     Word
-	RushFor  time.Duration // how long the rush has lasted, or 0 if there is none
-	StayAway time.Duration // with NoSeat, the least time for which to stay away
-	Notices  []byte        // the encoded protocol.Notices of f+1 nodes, if the node has them and the caller is to go on waiting
-}
+// Advice is what a node says to a Wait. Nothing proves it.
+type Advice struct{ Word Word }
 
 // A Word is how a wait has ended.
 type Word byte

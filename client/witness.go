@@ -13,6 +13,7 @@ import (
 type witnessed struct {
 	*protocol.Update
 	witness protocol.Witness
+	room    *Room
 }
 
 // restoreSafeguards shuts out again whoever an accepted loss has let back into the account.

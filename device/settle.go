@@ -1,7 +1,6 @@
 package device
 
 import (
-	"time"
 
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
@@ -59,18 +58,4 @@ func (d *Device) Rivals() ([]sales.Question, error) { return FromTable(d, (*sale
 // DropRival forgets one of the Rivals.
 func (d *Device) DropRival(q sales.Question) error {
 	return d.Edit(func(t *sales.Table) { t.DropRival(&q) })
-}
-
-// Defer notes whether the device is leaving receipts to their payers, and returns for how long it has been.
-func (d *Device) Defer(deferring bool) (time.Duration, error) {
-	return get(d, func() (time.Duration, error) {
-		if deferring != d.Deferring {
-			d.Deferring, d.DeferredAt = deferring, d.Clock.Age
-			d.noteCore()
-		}
-		if !deferring {
-			return 0, nil
-		}
-		return (d.Clock.Age - d.DeferredAt).Std(), nil
-	})
 }

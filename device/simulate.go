@@ -30,6 +30,16 @@ func DrawnEntry(bill Bill, at int64, granted protocol.Time) protocol.Entry {
 	return e
 }
 
+// DrawnPayment signs for the last of a device's first entries, all made under its first grant. They must fit in one hand-in.
+func DrawnPayment(roster *protocol.Roster, id Identity, entries []protocol.Entry) (*protocol.Payment, error) {
+	var total protocol.Amount
+	for i := range entries {
+		total += entries[i].Amount
+	}
+	last := len(entries) - 1
+	return protocol.SignPayment(roster, id.Key, protocol.NewSegment(id.Device, 1, id.firstHead(), entries[:last]), entries[last], 0, total)
+}
+
 func (d *Device) unseenEntry(bill Bill, e protocol.Entry) protocol.Entry {
 	if *bill.granted != 0 {
 		return DrawnEntry(bill, e.Time, *bill.granted)

@@ -72,8 +72,8 @@ type core struct {
 	Want      protocol.Amount // what the member asked it to carry, or Automatic
 	Habits    habits
 
-	Deferring  bool // it has left receipts to their payers at every sync since DeferredAt
-	DeferredAt age
+	_ bool // these two keep the layout of stored records
+	_ age
 
 	LastRequest uint64
 	// Requests may yet win a grant: they are the newest few that are unanswered and

@@ -119,7 +119,7 @@ func TestADeviceThatKeepsAnAppointmentFromARushAfterALossKeepsItsWitness(t *test
 	}
 	d := w.phones["tablet"].Device
 	appointment := fixture.Must(w.client().Exchange(t.Context(), d, client.Plan{Why: client.ForNews, Lines: 1})).Appointment
-	require.True(t, appointment.AtNode())
+	require.True(t, appointment.PutOff())
 	seen := w.live.Height()
 	for w.goOnFromBackup(); w.live.Height() <= seen; {
 		w.live.Pass(time.Second)

@@ -19,7 +19,7 @@ func (p *Proof) Exhibits(ledger Hash, account *AccountView) (exhibits []Exhibit,
 	}
 	for _, raw := range p.signedCommands(ledger) {
 		v, err := Verifier{Ledger: ledger, Rules: NewestRules}.Verify(raw)
-		if err != nil || v.Sync == nil && v.HandIn == nil || v.Device != p.Device || v.Key != account.Devices[i].Key {
+		if err != nil || v.Sync == nil && v.HandIn == nil && v.Relay == nil || v.Device != p.Device || v.Key != account.Devices[i].Key {
 			return nil, Errorf(BadProof, "the proof holds something that device %d did not sign", p.Device)
 		}
 		exhibits = append(exhibits, exhibitOf(v))

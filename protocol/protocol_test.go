@@ -69,7 +69,7 @@ func TestBadCommandsAreRefusedByName(t *testing.T) {
 	}{
 		"empty":                     {nil, Malformed},
 		"oversized":                 {make([]byte, MaxCommandBytes+1), TooLarge},
-		"of no known kind":          {append(sync()[:5:5], 9), NewerVersion},
+		"of no known kind":          {append(sync()[:5:5], 99), NewerVersion},
 		"more entries than it says": {SignSync(coop.Ledger, honest.Key, short, honest.Head(3), Request{}), Malformed},
 		"from the future":           {append([]byte{Version + 1}, sync()[1:]...), NewerVersion},
 		"for another ledger":        {foreign, WrongLedger},

@@ -39,8 +39,7 @@ func (p *Payment) Cut() bool { return p.Seq > p.Since && p.Seq-p.Since-1 > MaxTa
 // One that is Cut must then be given its Meter, and signed again.
 func SignPayment(r *Roster, key ed25519.PrivateKey, tail Segment, e Entry, since uint64, total Amount) (*Payment, error) {
 	p := &Payment{Key: PublicKeyOf(key), Device: tail.Device, Epoch: r.Epoch(), Since: since, Seq: tail.Last() + 1, Entry: e, Total: total}
-	var err error
-	if p.Sealed, err = seal(r.Committee().SealKey, p.sealInfo(r.Ledger), encodeTail(tail)); err != nil {
+	if err := p.sealTail(r, key, tail); err != nil {
 		return nil, err
 	}
 	p.Sign(r.Ledger, key)
@@ -124,16 +123,16 @@ func (vr Verifier) unseal(p *Payment) (plain []byte, k TailKey) {
 	return plain, k
 }
 
-// segment returns an unsealed tail with the spend added, or nil if it is rubbish.
-func (p *Payment) segment(plain []byte) *Segment {
-	s, err := decodeTail(plain)
+// segment returns an unsealed tail with the spend added, or nil if it is rubbish, and any signature that was sealed with it.
+func (p *Payment) segment(plain []byte, rules int) (*Segment, *Signature) {
+	s, signature, err := readTail(plain, rules)
 	switch {
 	case err != nil || s.Device != p.Device:
-		return nil
+		return nil, nil
 	case p.IsStretch() && s.Count > 0 && s.Count <= StretchEntries && s.Last() == p.Seq:
-		return s
+		return s, signature
 	case p.IsStretch() || s.Count > MaxTailEntries || s.Last()+1 != p.Seq:
-		return nil
+		return nil, nil
 	}
 	// The tail must be whole by itself, or its last bytes could swallow the spend's.
 	var e Entry
@@ -144,11 +143,11 @@ func (p *Payment) segment(plain []byte) *Segment {
 		}
 	}
 	if err != nil || len(b) > 0 {
-		return nil
+		return nil, nil
 	}
 	s.Data = AppendEntry(slices.Clip(s.Data), &p.Entry, e.Time)
 	s.Count++
-	return s
+	return s, signature
 }
 
 // A Receipt is what a payer shows a payee, who can check it with no network.

@@ -93,7 +93,7 @@ func (f *Confirmation) Balance(sync []byte) *Amount {
 	if f.Result.Balance == (MaskedBalance{}) {
 		return nil
 	}
-	return new(Amount(binary.BigEndian.Uint64(f.Result.Balance[:]) ^ balanceMask(HashOf(sync), f.Outcome.Height)))
+	return new(Amount(binary.BigEndian.Uint64(f.Result.Balance[:]) ^ balanceMask(CommandName(sync), f.Outcome.Height)))
 }
 
 // A Reason says why a device is advised to give credit back.

@@ -66,7 +66,7 @@ func (p *Payment) stretchTo(last uint64, s Stretch) *Payment {
 // SignStretch seals and signs entries that come before p's tail. The roster's newest epoch must be p's.
 func (p *Payment) SignStretch(r *Roster, key ed25519.PrivateKey, entries Segment) (_ Stretch, err error) {
 	h := p.stretchTo(entries.Last(), Stretch{})
-	if h.Sealed, err = seal(r.Committee().SealKey, h.sealInfo(r.Ledger), encodeTail(entries)); err != nil {
+	if err = h.sealTail(r, key, entries); err != nil {
 		return Stretch{}, err
 	}
 	h.Sign(r.Ledger, key)

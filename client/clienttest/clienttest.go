@@ -4,6 +4,7 @@ package clienttest
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
@@ -34,6 +35,7 @@ type Fault struct {
 	Lenient bool                         // it passes over a fork below the tip
 	Idle    bool                         // it passes over the hand-ins that come with a query
 	Crowded bool                         // it says that refills are waiting
+	Room    *client.Room                 // what it says of its room, if some receipts are open; it passes over the hand-ins beyond Take
 	Alone   bool                         // it signs an answer with its accomplices only
 	Confirm func(*protocol.Confirmation) // alters what it confirms
 	Answer  func(*protocol.View)         // alters what it then signs
@@ -78,7 +80,7 @@ func (n Nodes) Read(ctx context.Context, node protocol.Node, query []byte) ([]by
 			n.Overhear(command)
 		}
 	}
-	return carry(ctx, n, node, query, func(n Nodes) ([]byte, error) { return n.read(node, q) })
+	return carry(ctx, n, node, query, func(n Nodes) ([]byte, error) { return n.read(ctx, node, q) })
 }
 
 // Status implements client.Transport.
@@ -102,25 +104,20 @@ func (n Nodes) Wait(ctx context.Context, node protocol.Node, wait client.Wait) (
 			return advice, err
 		}
 		advice.Word = client.ReadNow
-		for began := time.Now(); !n.IsOver(wait, *q, time.Since(began) < time.Second); {
+		for began := time.Now(); !n.hasNews(*q); {
 			if left := min(wait.For, client.LongestCall) - time.Since(began); left <= 0 || throttle.Sleep(ctx, min(left, time.Second)) != nil {
-				advice = client.Advice{Word: client.NotYet, Notices: n.Committee.Notices(false, 0)}
+				advice.Word = client.NotYet
 				break
 			}
-		}
-		if n.Committee.Rush() {
-			advice.RushFor = time.Second
 		}
 		return advice, ctx.Err()
 	})
 }
 
-// IsOver reports whether the node would now tell a waiting device to read.
-func (n Nodes) IsOver(wait client.Wait, q protocol.Query, beginning bool) bool {
+func (n Nodes) hasNews(q protocol.Query) bool {
 	q.Height = n.Committee.Height()
 	view, err := n.Committee.View(&q)
-	ripe := wait.Until == client.UntilTurn || wait.Until != client.UntilNews && !n.Committee.Rush() || err == nil && wait.Ripe(&q, view, beginning)
-	return ripe && !n.Crowded
+	return err == nil && view.Statement != nil && len(view.Statement.Entries) > 0
 }
 
 func (n Nodes) reach(node protocol.Node) error {
@@ -157,11 +154,15 @@ func (n Nodes) submit(node protocol.Node, command []byte, epoch uint32) (client.
 	return client.Reply{Confirmation: f.Encode(), Handovers: n.handovers(epoch), Crowded: n.Crowded}, nil
 }
 
-func (n Nodes) read(node protocol.Node, q *protocol.Query) ([]byte, error) {
+func (n Nodes) read(ctx context.Context, node protocol.Node, q *protocol.Query) ([]byte, error) {
 	if err := n.reach(node); err != nil {
 		return nil, err
 	}
-	for _, command := range q.HandIns {
+	taken := q.HandIns
+	if n.Room != nil {
+		taken = taken[:min(len(taken), n.Room.Take)]
+	}
+	for _, command := range taken {
 		if !n.Idle {
 			_, _ = n.Committee.Submit(command)
 		}
@@ -169,6 +170,9 @@ func (n Nodes) read(node protocol.Node, q *protocol.Query) ([]byte, error) {
 	view, err := n.Committee.View(q)
 	if err != nil {
 		return nil, err
+	}
+	if n.Room != nil && slices.ContainsFunc(view.Spends, func(s protocol.SpendView) bool { return !s.Confirmed }) {
+		client.Offered(ctx, client.Room{PassedOver: len(q.HandIns) - len(taken), Take: n.Room.Take, ComeBack: n.Room.ComeBack})
 	}
 	truth := q.Body(view)
 	if n.Answer != nil {

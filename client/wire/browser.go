@@ -29,7 +29,6 @@ type Browser struct {
 // A link is what is known of the connection to a node.
 type link struct {
 	handshake time.Duration
-	notices   []byte
 	replied   time.Time
 }
 
@@ -46,7 +45,7 @@ func NewBrowser(post Carrier, near string) *Browser {
 			if l.replied = time.Now(); err != nil {
 				l.replied = time.Time{}
 			} else if cold && len(request) <= smallCall && (len(request) == 0 || Method(request[0]) != Wait) {
-				l.handshake, l.notices = time.Since(began), nil
+				l.handshake = time.Since(began)
 			}
 		})
 		return reply, err
@@ -72,11 +71,8 @@ func (b *Browser) Connect(ctx context.Context, node protocol.Node) (time.Duratio
 	if greeting.Refusal != nil {
 		err = nil
 	}
-	return b.edit(node, func(l *link) { l.notices = greeting.Notices }).handshake, err
+	return b.edit(node, func(*link) {}).handshake, err
 }
-
-// Greeting is for client.Options.
-func (b *Browser) Greeting(node protocol.Node) []byte { return b.edit(node, func(*link) {}).notices }
 
 // Handshake returns the quickest of the last handshakes with each node, or 0 if none has been timed.
 func (b *Browser) Handshake() (least time.Duration) {

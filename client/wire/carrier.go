@@ -86,6 +86,8 @@ func receive(ctx context.Context, body io.ReadCloser) (Reply, error) {
 	}
 	if r.Refusal != nil {
 		return r, r.Refusal
+	} else if r.Room != nil {
+		client.Offered(ctx, *r.Room)
 	}
 	return r, nil
 }

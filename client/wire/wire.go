@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -84,7 +85,7 @@ type Reply struct {
 	Health    []byte
 	Crowded   bool
 	Follows   bool            // another reply comes after this one, with the answer to a visit's query
-	Notices   []byte          // with the refusal of an empty call
+	Room      *client.Room    // with an answer that leaves some receipts open
 	Result    []byte          // a confirmation, an answer, a certificate or advice
 	Refusal   *protocol.Error // in place of the result
 }
@@ -96,10 +97,12 @@ const (
 	frameResult
 	frameRefusal
 	frameCrowded
-	frameNotices
+	_
 	frameFollows
+	frameRoom
 
 	frameHeader   = 5
+	roomBytes     = 8
 	maxFrames     = 1 << 16
 	maxShortFrame = 64 << 10 // for the kinds that are copied or shown with no proof
 )
@@ -122,8 +125,9 @@ func (r Reply) Encode() (b []byte) {
 	if r.Follows {
 		b = appendFrame(b, frameFollows, nil)
 	}
-	if r.Notices != nil {
-		b = appendFrame(b, frameNotices, r.Notices)
+	if room := r.Room; room != nil {
+		counts := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, uint16(room.PassedOver)), uint16(room.Take))
+		b = appendFrame(b, frameRoom, appendDuration(counts, room.ComeBack))
 	}
 	if no := r.Refusal; no != nil {
 		wait := appendDuration(nil, no.RetryAfter)
@@ -152,8 +156,11 @@ func ReadReply(from io.Reader) (r Reply, err error) {
 			r.Crowded = true
 		case frameFollows:
 			r.Follows = true
-		case frameNotices:
-			r.Notices = content
+		case frameRoom:
+			if len(content) < roomBytes {
+				return Reply{}, errBadReply
+			}
+			r.Room = &client.Room{PassedOver: int(binary.BigEndian.Uint16(content)), Take: int(binary.BigEndian.Uint16(content[2:])), ComeBack: readDuration(content[4:])}
 		case frameResult:
 			r.Result = content
 			return r, nil
@@ -175,7 +182,7 @@ func readFrame(from io.Reader, m *meter) (kind byte, content []byte, err error) 
 		m.expect(size)
 	}
 	switch kind = header[0]; {
-	case kind < frameHandover || kind > frameFollows:
+	case kind < frameHandover || kind > frameRoom:
 		_, err = io.CopyN(io.Discard, from, size)
 	case size > maxShortFrame && kind != frameResult && kind != frameHandover:
 		err = errBadReply

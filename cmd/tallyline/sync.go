@@ -65,7 +65,7 @@ func syncCommand() *cobra.Command {
 			standing = nil // untold finds them, unless another sync has listed them
 		}
 		if *wait && err == nil {
-			if r, err = s.waitOutRush(r); err != nil {
+			if r, err = s.waitForRoom(r); err != nil {
 				return nil, fmt.Errorf("the device synced, but could not come back for its receipts: %w", err)
 			}
 		}
@@ -121,9 +121,9 @@ func untold(cmd *cobra.Command, own member.Account, justHeard []sales.PaidBill, 
 	return bills, standing
 }
 
-// waitOutRush keeps a sync's appointments for as long as there is a rush.
-func (s *session) waitOutRush(r client.Exchanged) (_ client.Exchanged, err error) {
-	for err == nil && r.Appointment.AtNode() {
+// waitForRoom keeps a sync's appointments for as long as the nodes have no room for its receipts.
+func (s *session) waitForRoom(r client.Exchanged) (_ client.Exchanged, err error) {
+	for err == nil && r.Appointment.PutOff() {
 		r, err = s.comeBack(r)
 	}
 	return r, err

@@ -48,7 +48,7 @@ func TestSyncWaitOutlastsItsTimeoutAndReportsWhatEveryVisitLearnt(t *testing.T) 
 		s := &session{Client: nodes, ctx: ctx, device: till, flags: &accessFlags{timeout: cli.Duration(time.Second)}, watchdog: time.AfterFunc(time.Second, timeOut)}
 		first := fixture.Must(s.refresh(client.ForNews, nil))
 		require.Equal(t, []int{1, 1, 1}, []int{len(first.Paid), len(first.Bills), first.Waiting})
-		r := fixture.Must(s.waitOutRush(first))
+		r := fixture.Must(s.waitForRoom(first))
 		require.Equal(t, []int{2, 2, 1, 0}, []int{len(r.Paid), len(r.Bills), r.HandedIn, r.Waiting})
 	})
 }

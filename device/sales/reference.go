@@ -70,8 +70,12 @@ const (
 // NewRef returns the reference of a new single request. heard is the last certified time, and tag is the till's own.
 func NewRef(till protocol.DeviceID, heard protocol.Time, random uint32, tag string) string {
 	date := min(heard.Std().Unix()/refDateUnit, latestRefDate)
-	digits := big.NewInt(date<<refRandomBits | int64(random>>(32-refRandomBits))).Text(refBase)
-	return fmt.Sprintf("till-%d-%s%s%s", till, strings.Repeat("0", refDigits-len(digits)), digits, tag)
+	const alphabet = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	var digits [refDigits]byte
+	for i, n := refDigits-1, max(date, 0)<<refRandomBits|int64(random>>(32-refRandomBits)); i >= 0; i, n = i-1, n/refBase {
+		digits[i] = alphabet[n%refBase]
+	}
+	return "till-" + strconv.FormatUint(uint64(till), 10) + "-" + string(digits[:]) + tag
 }
 
 // TagLength is the length of a till's tag.

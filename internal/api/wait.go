@@ -8,7 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/client/wire"
 )
 
-// A Waiter is a caller that asks to be told when to read.
+// A Waiter is a caller that asks to be told of news.
 type Waiter interface {
 	// Sit gives the caller a seat, and reports whether there was one. If so, what Service.Wait returns is not sent, and the
 	// service must call Tell once. Only the goroutine that serves the call may call Sit.
@@ -22,6 +22,8 @@ func wait(ctx context.Context, service Service, body []byte, caller *waiter) ([]
 	request, err := wire.DecodeWait(body)
 	if err != nil {
 		return nil, err
+	} else if request.Query == nil {
+		return wire.EncodeAdvice(client.Advice{Word: client.ReadNow}), nil
 	}
 	advice, err := service.Wait(ctx, request, caller)
 	if err != nil {

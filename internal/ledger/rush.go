@@ -2,9 +2,8 @@ package ledger
 
 import "ferrowmere.coop/tallyline/protocol"
 
-// A rush is a time when payers sync in great numbers, as after an outage. One sync then confirms what 500 hand-ins
-// would, so payees should wait for the payers instead of handing receipts in. The ledger decides when there is a
-// rush, so that no Byzantine node can start or end one.
+// A rush is a time when payers sync in great numbers, as after an outage. A device then believes a node that says
+// it has no room for receipts. The ledger decides when there is a rush, so that no Byzantine node can start or end one.
 const (
 	// The pace counts the spends that syncs have lately confirmed, and halves in about a second.
 	paceTick       = 100 // milliseconds
@@ -21,21 +20,6 @@ const (
 
 // Rush reports whether payers are syncing in great numbers.
 func (t *totals) Rush() bool { return t.pace >= rushPace }
-
-// Pace is 1 or more in a rush, and otherwise says how near one is.
-func (t *totals) Pace() float64 { return float64(t.pace) / rushPace }
-
-// RushLasts reports whether there would still be a rush after a time with no syncs.
-func (t *totals) RushLasts(quiet protocol.Period) bool {
-	later := totals{now: t.now, pace: t.pace}
-	later.slacken(t.now.Add(quiet))
-	return later.Rush()
-}
-
-// Awaits reports whether a spend lies beyond what is confirmed of its device's log.
-func (l *Ledger) Awaits(id protocol.SpendID) bool {
-	return !l.hasDevice(id.Device) || id.Seq > l.devices.at(id.Device).tip
-}
 
 // countTowardsRush is called before a sync, and done after it. The sync's spends count only if it wins a grant,
 // and its account has won none within paceRest. So one member cannot cause a rush, however often its devices sync.

@@ -46,14 +46,6 @@ func (l *Ledger) reportLost(id protocol.DeviceID) {
 	d.lost = true
 }
 
-// LastStop returns when a device was last barred or reported lost, or 0 if none has been.
-func (l *Ledger) LastStop() protocol.Time {
-	if l.stops.len == 0 {
-		return 0
-	}
-	return l.stops.at(l.stops.len - 1).at
-}
-
 // stoppedSince lists the devices that were stopped from a time on.
 // It leaves out those whose grants have expired, since no till calls their receipts good.
 func (s *state) stoppedSince(since protocol.Time) (list protocol.Stopped) {

@@ -36,6 +36,7 @@ type nonce struct {
 	number uint32
 	flow   *flow
 	sent   time.Time
+	after  int // how many bytes its echo shows to have been read
 }
 
 // carry moves messages over conn until the link ends.
@@ -113,6 +114,7 @@ func (l *Link) control(kind byte, number uint32) error {
 		case m := <-l.nonces:
 			if m.flow.release(); m.number == number {
 				l.liveness.peer.trips.note(time.Since(m.sent))
+				l.uplink.acknowledged(m.after)
 				return nil
 			}
 		default:
@@ -126,6 +128,7 @@ type writer struct {
 	*Link
 	out      *bufio.Writer
 	reserved int       // bytes that it may send before it asks the uplink again
+	unproven int       // bytes sent since the last nonce
 	flushed  time.Time // when it last ceased to linger
 }
 
@@ -180,7 +183,7 @@ func (w *writer) message(p *queuedMessage) bool {
 		size := min(len(rest), w.reserved)
 		w.frame(pieceFrame, uint32(size))
 		w.out.Write(rest[:size])
-		rest, w.reserved = rest[size:], w.reserved-size
+		rest, w.reserved, w.unproven = rest[size:], w.reserved-size, w.unproven+size
 	}
 	if w.queued.Add(-int64(len(p.message))) == 0 {
 		raise(w.drained)
@@ -199,7 +202,8 @@ func (w *writer) reserve(reply bool) bool {
 	if inWindow {
 		var number [4]byte
 		rand.Read(number[:])
-		m := nonce{binary.BigEndian.Uint32(number[:]), s, time.Now()}
+		m := nonce{binary.BigEndian.Uint32(number[:]), s, time.Now(), min(w.unproven, 2*w.uplink.placeSize(w.liveness.peer))} // or a liar could save up its echoes
+		w.unproven = 0
 		w.nonces <- m // It has room for every place that this link can hold.
 		w.frame(nonceFrame, m.number)
 	}

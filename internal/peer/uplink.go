@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,11 @@ const (
 	// a queue would stretch them, and so lengthen itself.
 	nearTrip, mostStretch = 50 * time.Millisecond, 8
 
+	// They also widen, up to mostWidening times, until all together hold provenFor of the best rate at which peers have lately
+	// acknowledged bytes. A node that is short of processors answers late, which probes cannot tell from a queue, but a thin
+	// line can never show such a rate. The rate is taken over at least provenOver, and halves in provenFades.
+	mostWidening, provenFor, provenOver, provenFades = 16, 100 * time.Millisecond, 200 * time.Millisecond, 30 * time.Second
+
 	// Probes stop once the spare rate has gone unused for dozeAfter round trips. After restAfter, their links close.
 	dozeAfter, restAfter = 4, 5 * time.Second
 )
@@ -55,6 +61,8 @@ type uplink struct {
 	taken  atomic.Int64  // spare bytes, since the rate was last set
 	// stretch is how many times nearTrip the round trip to a quorum was, when the windows were last too small.
 	stretch atomic.Int64
+
+	proven proven
 
 	flows sync.Map // of *flow, by flowKey
 }
@@ -121,7 +129,31 @@ func (u *uplink) spareFor(to ID, reply bool) <-chan bool {
 
 // placeSize is how many bytes a place in a window of messages to a peer stands for.
 func (u *uplink) placeSize(to *peerLiveness) int {
-	return quantum * int(min(u.stretch.Load(), stretchOf(to.trips.distance())))
+	return quantum * int(max(min(u.stretch.Load(), stretchOf(to.trips.distance())), u.proven.widening.Load()))
+}
+
+// proven is the best rate that the uplink has lately been seen to carry.
+type proven struct {
+	widening atomic.Int64
+
+	mu    sync.Mutex
+	since time.Time
+	bytes int
+	best  float64 // a second
+}
+
+// acknowledged counts bytes that a peer has read.
+func (u *uplink) acknowledged(bytes int) {
+	p := &u.proven
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.bytes += bytes
+	if over := time.Since(p.since); over >= provenOver {
+		p.best = max(p.best*math.Exp2(-float64(over)/float64(provenFades)), float64(p.bytes)/over.Seconds())
+		p.since, p.bytes = time.Now(), 0
+		windows := messageWindow * quantum * max(len(u.mesh.seatedPeers()), 1)
+		p.widening.Store(min(int64(p.best*provenFor.Seconds())/int64(windows), mostWidening))
+	}
 }
 
 func stretchOf(trip time.Duration) int64 { return int64(min(max(trip/nearTrip, 1), mostStretch)) }

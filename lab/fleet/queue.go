@@ -20,7 +20,6 @@ type errand struct {
 	due       time.Duration // since time 0
 	unplanned bool          // the wallet came back by itself, for its receipts
 
-	line *line
 	// appointment is the one that it keeps, and afterwards the one that it has made, for waiter to await.
 	appointment *client.Appointment
 	waiter      *client.Client

@@ -110,13 +110,13 @@ func (s *service) falseRefusal() error {
 // Crowded has a slow liar ask every device to put off its reads.
 func (s *service) Crowded() bool { return s.liar.tells(workload.LieSlow) || s.Node.Crowded() }
 
-// Wait has a slow liar never say that it is time, with whatever true notices it has, and a liar who sends junk always say so.
+// Wait has a slow liar never say that it is time, and a liar who sends junk always say so.
 func (s *service) Wait(ctx context.Context, wait client.Wait, caller api.Waiter) (client.Advice, error) {
 	switch {
 	case s.liar.tells(workload.LieSlow):
 		s.liar.count("held_answers", 1)
 		err := throttle.Sleep(ctx, min(wait.For, client.LongestCall))
-		return client.Advice{Word: client.NotYet, RushFor: time.Hour, Notices: s.Notices()}, err
+		return client.Advice{Word: client.NotYet}, err
 	case s.liar.tells(workload.LieJunk):
 		s.liar.count("false_answers", 1)
 		return client.Advice{Word: client.ReadNow}, nil
@@ -136,6 +136,9 @@ func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {
 		return nil, err
 	}
 	q, _ := protocol.VerifyQuery(s.Roster().Ledger, query) // the node has answered it
+	if l.tells(workload.LieSlow) {                         // It never has room, and keeps devices away for as long as it can.
+		api.Offer(ctx, client.Room{PassedOver: len(q.HandIns), ComeBack: time.Hour})
+	}
 	// Whether to lie depends on the reader, and not on chance, so that all liars deceive the same readers.
 	split := l.tells(workload.LieSplit) && (uint64(q.Key[0])+q.Height)%2 == 0
 	if !junk && !split && !l.tells(workload.LieYes) {

@@ -147,19 +147,6 @@ func (c *Committee) Rush() bool {
 	return c.ledger.Rush()
 }
 
-// Notices returns the encoded notices of f+1 nodes, as of the last block.
-func (c *Committee) Notices(busy bool, lasted time.Duration) []byte {
-	c.mu.Lock()
-	notice := protocol.Notice{Time: c.ledger.Time(), Began: c.ledger.Time().Add(-protocol.PeriodOf(lasted)), Stopped: c.ledger.LastStop(), Busy: busy, Laden: busy}
-	c.mu.Unlock()
-	var all protocol.Notices
-	committee := c.Roster().Committee()
-	for _, node := range committee.Nodes[:committee.F()+1] {
-		all = append(all, notice.Sign(c.Founding.Ledger, c.Key(node)))
-	}
-	return all.Encode()
-}
-
 // Latest returns the newest certificate.
 func (c *Committee) Latest() protocol.Certificate {
 	c.mu.Lock()

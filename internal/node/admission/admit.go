@@ -36,6 +36,12 @@ func (s sender) share() sender {
 // idle reports whether the command can change nothing.
 func (s sender) idle() bool { return s.effect == ledger.Repeats || s.effect == ledger.Retries }
 
+// A Payee is who has brought hand-ins with a query.
+type Payee struct {
+	ledger.Holder
+	Leaves time.Time // when it stops waiting for room
+}
+
 // An Admitter admits one session's commands.
 type Admitter struct {
 	Gate     *Gate
@@ -51,9 +57,9 @@ type Admitter struct {
 // Admit refuses a command that is not worth sequencing, the cheapest reason first,
 // or returns its request and whether the request is new. payee is who brought a hand-in with a query, which is taken only if it
 // lies beyond its payer's tip. That is looked at after the signature, or the time that a forgery takes would tell where the tip is.
-func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) (r *Request, isNew bool, err error) {
+func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *Payee) (r *Request, isNew bool, err error) {
 	arrived := time.Now()
-	if r := a.Pending.find(protocol.HashOf(raw)); r != nil {
+	if r := a.Pending.find(protocol.CommandName(raw)); r != nil {
 		return r, false, nil
 	}
 	command, err := a.VerifyCommand(ctx, raw)
@@ -61,15 +67,25 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 		return nil, false, err
 	}
 	var from sender
+	var tip uint64
+	var head protocol.Hash
+	cuts := false
 	a.Replica.Look(func(l *ledger.Ledger) {
 		if payee != nil && !l.Lacks(command.HandIn) {
 			err = errNothingNew
 		} else {
 			from, err = senderOf(l, command)
 		}
+		// A hand-in that comes by itself is owed a verdict on its own bytes.
+		if cuts = err == nil && from.effect == ledger.Changes && (command.Sync != nil || payee != nil && l.Confirms(command)); cuts {
+			tip, head = l.EndOf(command.Device)
+		}
 	})
 	if err != nil {
 		return nil, false, err
+	}
+	if cuts {
+		command = cmp.Or(a.Verifier.After(command, tip, head), command)
 	}
 	if from.effect == ledger.Retries {
 		if r := a.Pending.latest.answered(command); r != nil {
@@ -78,7 +94,7 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 	}
 	busy := a.charge(command, from)
 	if busy != nil && payee != nil { // Otherwise a payer could keep its receipts out by using up its own allowance.
-		from.holder = *payee
+		from.holder = payee.Holder
 		busy = a.charge(command, from)
 	}
 	// A flood of replayed commands may last for ever, so an honest sender of one needs a better answer than to wait.
@@ -101,8 +117,29 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 	if command, err = a.Clear(ctx, command); err != nil {
 		return nil, false, err
 	}
-	if r, isNew, err = a.Pending.add(command, arrived, from); err == nil && from.effect == ledger.Retries {
+	if from.handIn && from.effect == ledger.Changes {
+		return a.addHandIn(ctx, command, from, payee)
+	}
+	if r, isNew, err = a.Pending.add(command, arrived, from, nil); err == nil && from.effect == ledger.Retries {
 		a.Pending.keep(r)
+	}
+	return r, isNew, err
+}
+
+// addHandIn adds a hand-in once there is room for it.
+func (a *Admitter) addHandIn(ctx context.Context, command *protocol.Verified, from sender, payee *Payee) (r *Request, isNew bool, err error) {
+	leaves := time.Now().Add(turnPatience)
+	if payee != nil {
+		leaves = payee.Leaves
+	}
+	ctx, cancel := context.WithDeadline(ctx, leaves)
+	defer cancel()
+	leave, err := a.Gate.Room.enter(ctx, command)
+	if err != nil {
+		return nil, false, err
+	}
+	if r, isNew, err = a.Pending.add(command, time.Now(), from, leave); !isNew {
+		leave()
 	}
 	return r, isNew, err
 }

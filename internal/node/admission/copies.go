@@ -57,7 +57,7 @@ func (l *latestResults) answered(command *protocol.Verified) *Request {
 		if time.Since(b.at) > resultsKeptFor {
 			break
 		}
-		if i := b.PlaceOf(command.Hash); i >= 0 && b.certificate != nil && b.Results[i].Code == protocol.OK {
+		if i := b.PlaceOf(command.Name); i >= 0 && b.certificate != nil && b.Results[i].Code == protocol.OK {
 			r := &Request{Command: command, Done: make(chan struct{}), Confirmation: b.Confirmation(i, *b.certificate).Encode()}
 			close(r.Done)
 			return r

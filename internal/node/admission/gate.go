@@ -2,8 +2,8 @@
 // first, and all else waits where that costs least, until the one measure, Gate.Load, shows room for it.
 //
 //	new callers               in the kernel's queue   as fast as the node finishes commands
-//	look-ups and hand-ins     on their connections    fewer cores as the node fills; not while it is full
-//	large reads, and returns  in the Lobby            as fast as they are answered; only a few while refills wait
+//	look-ups                  on their connections    fewer cores as the node fills
+//	hand-ins                  on their devices        as the Room has it: what refills leave, but never nothing
 //
 // Turning work away would cost a handshake and an upload each time. So the node refuses only what has
 // waited too long, and what is beyond an account's allowance, which keeps any one member from filling it.
@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -28,14 +27,9 @@ import (
 )
 
 const (
-	// roomEvery is how often hand-ins that wait for room look for it.
-	roomEvery = 20 * time.Millisecond
 	// A node is crowded if its commands under way fill it to leastCrowded, and with the callers at its door would fill it to
-	// crowdedBacklog. So neither strangers at the door nor a slow committee is enough. It stays so for crowdLingers.
-	leastCrowded, crowdedBacklog, crowdLingers = 0.25, 1.5, 300 * time.Millisecond
-	// A node is laden above ladenAt. In a crowd, its commands then take as long as a device would wait before it sent copies.
-	// It takes leastLaden commands too, or a liar that held up one block would make devices slow to get past it.
-	ladenAt, leastLaden = 0.4, 128
+	// crowdedBacklog. So neither strangers at the door nor a slow committee is enough. It stays so for busyLingers.
+	leastCrowded, crowdedBacklog, busyLingers = 0.25, 1.5, 300 * time.Millisecond
 	// maxRepeats is how many commands that can change nothing may be under way. Anyone who has seen a
 	// command can replay it, so these do not count towards the load, and hold up no caller.
 	maxRepeats = 256
@@ -51,8 +45,6 @@ const (
 	maxStewardReads = 32
 	// slowTurn is how long a member's look-up may take, with its wait, before the node counts as busy.
 	slowTurn = 250 * time.Millisecond
-	// idleAfter is long enough for any device that the lobby has woken to send its query.
-	idleAfter = wokenFor
 	// turnPatience is how long a member's query waits for its turn. Its caller must still be there when it is answered.
 	turnPatience = 5 * time.Second
 )
@@ -80,16 +72,15 @@ const (
 
 // A Gate holds what the package's rules need to remember. A node has one for its whole life.
 type Gate struct {
-	Load     throttle.Load // of the commands that have proved a key
+	Load     throttle.Load // of the commands that have proved a key, but for hand-ins
 	Queue    *throttle.Queue
-	Lobby    *Lobby
+	Room     *Room
+	Watchers *Watchers
 	Accusing *semaphore.Weighted // one accusation of a device at a time
 	Unsigned *semaphore.Weighted // the bytes of answers that wait for signatures; nobody waits for this room
 
-	queued    atomic.Pointer[func() int] // see Watch
-	slowAt    atomic.Pointer[time.Time]  // when a look-up last took slowTurn
-	crowdedAt atomic.Pointer[time.Time]
-	ladenAt   atomic.Pointer[time.Time]
+	queued atomic.Pointer[func() int] // see Watch
+	busyAt atomic.Pointer[time.Time]
 
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
@@ -108,7 +99,7 @@ type Gate struct {
 func NewGate() *Gate {
 	cores := max(runtime.GOMAXPROCS(0)*3/4, 2) // The rest are left for consensus and for connections.
 	g := &Gate{
-		Lobby:    NewLobby(),
+		Watchers: NewWatchers(),
 		Accusing: semaphore.NewWeighted(1),
 		Unsigned: semaphore.NewWeighted(maxUnsigned),
 		senders:  throttle.NewLimiter[sender](runAhead),
@@ -116,6 +107,7 @@ func NewGate() *Gate {
 		stewards: throttle.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
 		recalls:  throttle.NewQueue(1),
 	}
+	g.Room = newRoom(g.backlog, g.Load.Slack)
 	// Look-ups leave a turn for checking orders and hand-ins, however long they take.
 	g.Queue = throttle.NewElasticQueue(func() int { return max(cores, int(g.lookingUp.Load())+1) })
 	g.lookUps = throttle.NewElasticQueue(func() int { return max(int(math.Ceil(float64(cores)*(1-g.Load.Fullness()))), 1) })
@@ -136,7 +128,7 @@ func (g *Gate) LookUp(ctx context.Context, reader ledger.Holder, key protocol.Pu
 	}
 	waiting, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
-	defer time.AfterFunc(slowTurn, func() { g.slowAt.Store(new(time.Now())) }).Stop()
+	defer time.AfterFunc(slowTurn, func() { g.busyAt.Store(new(time.Now())) }).Stop()
 	if g.lookUp(waiting, groups, work) != nil {
 		return cmp.Or(ctx.Err(), errReadsWait)
 	}
@@ -155,41 +147,19 @@ func (g *Gate) lookUp(ctx context.Context, groups []any, work func()) (err error
 // Watch gives the gate a count of the callers that wait to be let in.
 func (g *Gate) Watch(queued func() int) { g.queued.Store(&queued) }
 
-// Crowded reports whether the node has more refills to do than it can finish in a second or so.
-func (g *Gate) Crowded() bool {
-	now := time.Now()
-	if queued := g.queued.Load(); queued != nil && g.Load.Fullness() > leastCrowded && g.Load.Backlog((*queued)()) > crowdedBacklog {
-		g.crowdedAt.Store(&now)
+// Busy reports whether the node has more refills to do than it can finish in a second or so, or look-ups are waiting.
+func (g *Gate) Busy() bool {
+	if g.backlog() > crowdedBacklog {
+		g.busyAt.Store(new(time.Now()))
 	}
-	return lately(g.crowdedAt.Load())
+	at := g.busyAt.Load()
+	return at != nil && time.Since(*at) < busyLingers
 }
 
-// Laden reports whether commands have been slow within the last second, because there are many.
-func (g *Gate) Laden() bool {
-	if g.Load.Fullness() > ladenAt && g.Load.UnderWay() >= leastLaden || g.Crowded() {
-		g.ladenAt.Store(new(time.Now().Add(time.Second - crowdLingers)))
+// backlog is how full refills make the node. Callers at the door count only once it is partly full, since they may be strangers.
+func (g *Gate) backlog() float64 {
+	if queued := g.queued.Load(); queued != nil && g.Load.Fullness() > leastCrowded {
+		return g.Load.Backlog((*queued)())
 	}
-	return lately(g.ladenAt.Load())
-}
-
-// Busy reports whether refills or reads are waiting, so that a read which can wait should.
-func (g *Gate) Busy() bool { return g.Crowded() || lately(g.slowAt.Load()) || g.Lobby.Busy() }
-
-// Idle reports whether neither refills nor look-ups have had to wait for idleAfter.
-func (g *Gate) Idle() bool {
-	return !within(g.crowdedAt.Load(), idleAfter) && !within(g.slowAt.Load(), idleAfter)
-}
-
-func within(at *time.Time, age time.Duration) bool { return at != nil && time.Since(*at) < age }
-
-func lately(at *time.Time) bool { return within(at, crowdLingers) }
-
-// AwaitRoom holds back the hand-ins that come with a query while the node is full. Refusing them at once would send their device to other nodes.
-func (g *Gate) AwaitRoom(ctx context.Context) error {
-	for began := time.Now(); g.Load.Fullness() > 1; {
-		if err := throttle.Sleep(ctx, roomEvery+rand.N(time.Since(began)/4+1)); err != nil || time.Since(began) > turnPatience {
-			return cmp.Or(err, error(ErrBusy))
-		}
-	}
-	return nil
+	return g.Load.Fullness()
 }

@@ -74,14 +74,14 @@ func TestANodeIsBusyOnlyWhileLookUpsAreSlow(t *testing.T) {
 func TestOneKeysOrdersLeaveHalfABlockHoweverSlowTheCommitteeIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate, coop := NewGate(), fixture.New("Test Exchange", 4)
-		admitter := &Admitter{Gate: gate, Pending: NewPending(metrics.New(), &gate.Load)}
+		admitter := &Admitter{Gate: gate, Pending: NewPending(metrics.New(), gate)}
 		send := func(by ledger.Signer) (weight int) {
 			order := protocol.NewOrder(protocol.Action{Kind: protocol.SetLimits, Limits: make([]protocol.NewLimit, 3800)}, 1)
 			command, from := fixture.Must(coop.Verifier.Verify(protocol.Command{Order: order}.Encode(coop.Ledger))), sender{signer: by, effect: ledger.Changes}
 			if admitter.charge(command, from) != nil {
 				return 0
 			}
-			_, _, err := admitter.Pending.add(command, time.Now(), from)
+			_, _, err := admitter.Pending.add(command, time.Now(), from, nil)
 			require.NoError(t, err)
 			return protocol.Weight(command.Raw)
 		}

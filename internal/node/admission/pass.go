@@ -28,7 +28,7 @@ func (g *Gate) AdmitRead(reader ledger.Holder, key protocol.PublicKey, size int)
 // Begin counts the query as under way until end is called. It refuses a steward's key that has too many.
 func (p Pass) Begin(ctx context.Context) (end func(), _ error) {
 	if !p.Reader.IsSteward() {
-		return p.gate.Lobby.Reading(p.key), nil
+		return func() {}, nil
 	}
 	entry, _ := p.gate.stewardReads.LoadOrStore(p.key, semaphore.NewWeighted(maxStewardReads))
 	places := entry.(*semaphore.Weighted)

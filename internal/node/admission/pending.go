@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,7 @@ type Request struct {
 type Pending struct {
 	metrics *metrics.Metrics
 	load    *throttle.Load
+	room    *Room
 	repeats atomic.Int64 // open requests that can change nothing, which the load leaves out
 	recalls atomic.Int64 // open recalls, which count towards neither, so that they keep no sync out
 	orders  tally        // the weight of open orders
@@ -44,9 +46,9 @@ type Pending struct {
 	closed      bool
 }
 
-// NewPending counts its requests towards load.
-func NewPending(m *metrics.Metrics, load *throttle.Load) *Pending {
-	return &Pending{metrics: m, load: load, inConsensus: map[protocol.ShortHash]*Request{}, applied: map[uint64]*batch{},
+// NewPending counts its requests towards the gate's load.
+func NewPending(m *metrics.Metrics, g *Gate) *Pending {
+	return &Pending{metrics: m, load: &g.Load, room: g.Room, inConsensus: map[protocol.ShortHash]*Request{}, applied: map[uint64]*batch{},
 		retried: map[protocol.DeviceID]*Request{}, orders: tally{sums: map[sender]int{}}}
 }
 
@@ -69,15 +71,15 @@ func (p *Pending) Backlog() int {
 func (p *Pending) find(hash protocol.Hash) *Request {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r := p.inConsensus[hash.ShortHash()]; r != nil && r.Command.Hash == hash {
+	if r := p.inConsensus[hash.ShortHash()]; r != nil && r.Command.Name == hash {
 		return r
 	}
 	return nil
 }
 
 // Verified returns a command that was checked when it was admitted, or nil.
-func (p *Pending) Verified(hash protocol.Hash) *protocol.Verified {
-	if r := p.find(hash); r != nil {
+func (p *Pending) Verified(raw []byte) *protocol.Verified {
+	if r := p.find(protocol.CommandName(raw)); r != nil && bytes.Equal(r.Command.Raw, raw) { // Another node may have cut it elsewhere.
 		return r.Command
 	}
 	return nil
@@ -85,10 +87,11 @@ func (p *Pending) Verified(hash protocol.Hash) *protocol.Verified {
 
 // Add returns the pending request for a command, and whether the command is new here.
 func (p *Pending) Add(command *protocol.Verified, arrived time.Time) (r *Request, isNew bool, err error) {
-	return p.add(command, arrived, sender{})
+	return p.add(command, arrived, sender{}, nil)
 }
 
-func (p *Pending) add(command *protocol.Verified, arrived time.Time, from sender) (r *Request, isNew bool, err error) {
+// add takes a hand-in's way to leave the room, and calls that once a new request ends.
+func (p *Pending) add(command *protocol.Verified, arrived time.Time, from sender, leave func()) (r *Request, isNew bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
@@ -105,6 +108,8 @@ func (p *Pending) add(command *protocol.Verified, arrived time.Time, from sender
 	} else if from.idle() {
 		p.repeats.Add(1)
 		r.end = func(bool) { p.repeats.Add(-1) }
+	} else if leave != nil {
+		r.end = func(bool) { leave() }
 	} else {
 		r.end = p.load.Begin()
 	}
@@ -153,7 +158,7 @@ func (p *Pending) keep(r *Request) {
 func (p *Pending) kept(command *protocol.Verified) *Request {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r := p.retried[command.Device]; r != nil && r.Command.Hash == command.Hash && r.Err == nil {
+	if r := p.retried[command.Device]; r != nil && r.Command.Name == command.Name && r.Err == nil {
 		return r
 	}
 	return nil
@@ -216,6 +221,11 @@ func (p *Pending) Answer(certificate *protocol.Certificate) {
 	}
 	now := time.Now()
 	p.metrics.Confirm.Observe(now.Sub(b.at))
+	var took time.Duration
+	for _, r := range b.requests {
+		took += now.Sub(r.Arrived)
+	}
+	p.room.steer(took / time.Duration(len(b.requests)))
 	for _, r := range b.requests {
 		r.Confirmation = b.applied.Confirmation(r.result, *certificate).Encode()
 		close(r.Done)

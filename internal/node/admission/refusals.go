@@ -16,6 +16,7 @@ var (
 	ErrHandingOver  = Unavailable("the committee is handing over; try again, or ask another node for the handovers")
 	ErrNotConfirmed = Unavailable("the committee has not confirmed this yet; try again")
 	ErrBusy         = &protocol.Error{Code: protocol.Busy, Message: "the committee is busy; try again in a moment", RetryAfter: time.Second}
+	ErrNoRoom       = error(&protocol.Error{Code: protocol.Busy, Message: "this node has no room for receipts now; try again in a few seconds", RetryAfter: turnPatience})
 	errReadsWait    = error(&protocol.Error{Code: protocol.Busy, Message: "this node has too many queries to answer; try again in a few seconds", RetryAfter: turnPatience})
 	errNothingNew   = protocol.Errorf(protocol.NothingNew, "handing this in would change nothing now; ask what has become of the spend")
 )

@@ -25,7 +25,7 @@ func TestCopiesOfAnAnsweredOrderLeaveRoomForSyncsHoweverSlowTheCommitteeIs(t *te
 	synctest.Test(t, func(t *testing.T) {
 		gate, coop := NewGate(), fixture.New("Test Exchange", 4)
 		admitter := &Admitter{
-			Gate: gate, Pending: NewPending(metrics.New(), &gate.Load), Replica: replica.New(coop.Roster.Charter, nil, 0, nil), Verifier: coop.Verifier,
+			Gate: gate, Pending: NewPending(metrics.New(), gate), Replica: replica.New(coop.Roster.Charter, nil, 0, nil), Verifier: coop.Verifier,
 			Clear: func(_ context.Context, v *protocol.Verified) (*protocol.Verified, error) { return v, nil },
 		}
 		now := coop.Roster.Charter.Founded
@@ -81,7 +81,7 @@ func TestCopiesOfAnAnsweredOrderLeaveRoomForSyncsHoweverSlowTheCommitteeIs(t *te
 func answeredOrders(accounts int) (admitter *Admitter, copyOf func(account, variant, padding int) []byte) {
 	gate, coop := NewGate(), fixture.New("Test Exchange", 4)
 	admitter = &Admitter{
-		Gate: gate, Pending: NewPending(metrics.New(), &gate.Load), Replica: replica.New(coop.Roster.Charter, nil, 0, nil), Verifier: coop.Verifier,
+		Gate: gate, Pending: NewPending(metrics.New(), gate), Replica: replica.New(coop.Roster.Charter, nil, 0, nil), Verifier: coop.Verifier,
 		Clear: func(_ context.Context, v *protocol.Verified) (*protocol.Verified, error) { return v, nil },
 	}
 	now := coop.Roster.Charter.Founded

@@ -86,7 +86,7 @@ func (m *Monitor) addGauges() {
 	gauge("disk_free_bytes", "The room left on that disk.", func() float64 { _, free := disk.Space(m.Home.DataDir()); return free })
 	gauge("backlog", "Commands admitted here and not yet confirmed.", func() float64 { return float64(m.Health().Waiting) })
 	gauge("load", "How full the node is. Above 1, new callers wait to be let in.", m.Load.Fullness)
-	gauge("seated", "Devices that wait at the node to be told when to read.", func() float64 { return float64(m.Pipeline.Gate.Lobby.Seated()) })
+	gauge("seated", "Devices that wait at the node for news.", func() float64 { return float64(m.Pipeline.Gate.Watchers.Seated()) })
 	gauge("reserve_limit", "The reserve's limit, in minor units.", func() float64 { limit, _ := reserve(); return float64(limit) })
 	gauge("reserve_free", "What the reserve can still advance, in minor units.", func() float64 { _, free := reserve(); return float64(free) })
 	gauge("web_certificate_overdue", "1 if the certificate for browsers is missing, or should have been renewed.", func() float64 { return oneIf(m.Web != nil && m.Web.Health().Overdue) })

@@ -2,43 +2,44 @@ package pipeline
 
 import (
 	"context"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// HandIn submits those of a query's hand-ins that could confirm something. It does not report their
-// results: the update shows which are paid, and the device submits any others by themselves.
-func (s *Session) HandIn(ctx context.Context, reader ledger.Holder, commands [][]byte) error {
+// HandIn submits those of a query's hand-ins that could confirm something. It does not report their results: the update
+// shows which are paid, and the device submits any others by themselves. If the room runs out, it passes over the rest
+// and says how many they are.
+func (s *Session) HandIn(ctx context.Context, reader ledger.Holder, commands [][]byte) (passedOver int, _ error) {
 	if len(commands) == 0 {
-		return nil
+		return 0, nil
 	}
 	if err := s.QuorumInReach(); err != nil {
-		return err
+		return 0, err
 	}
-	if err := s.gate.AwaitRoom(ctx); err != nil {
-		return err
-	}
-	for _, request := range s.admitHandIns(ctx, reader, commands) {
-		if err := s.await(ctx, request, false); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// admitHandIns sequences the hand-ins that are admitted, and returns their requests.
-func (s *Session) admitHandIns(ctx context.Context, reader ledger.Holder, commands [][]byte) (requests []*admission.Request) {
-	for _, raw := range commands {
+	payee := &admission.Payee{Holder: reader, Leaves: time.Now().Add(admission.LinePatience)}
+	var requests []*admission.Request
+	for i, raw := range commands {
 		if m, err := protocol.DecodeCommand(s.roster.Ledger, raw); err != nil || m.HandIn == nil {
 			continue
 		}
-		if request, isNew, err := s.admitter.Admit(ctx, raw, &reader); err == nil {
-			if requests = append(requests, request); isNew {
-				s.sequence(request)
-			}
+		request, isNew, err := s.admitter.Admit(ctx, raw, payee)
+		if err == admission.ErrNoRoom {
+			passedOver = len(commands) - i
+			break
+		} else if err != nil {
+			continue
+		}
+		if requests = append(requests, request); isNew {
+			s.sequence(request)
 		}
 	}
-	return requests
+	for _, request := range requests {
+		if err := s.await(ctx, request, false); err != nil {
+			return 0, err
+		}
+	}
+	return passedOver, nil
 }

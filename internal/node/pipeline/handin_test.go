@@ -17,7 +17,7 @@ import (
 func TestAForgedHandInTakesAsMuchWorkOnEitherSideOfTheTip(t *testing.T) {
 	gate, coop := admission.NewGate(), fixture.New("Test Exchange", 4)
 	s := &Session{gate: gate, roster: coop.Roster, replica: replica.New(coop.Roster.Charter, nil, 0, nil)}
-	s.admitter = &admission.Admitter{Gate: gate, Pending: admission.NewPending(metrics.New(), &gate.Load), Replica: s.replica, Verifier: coop.Verifier}
+	s.admitter = &admission.Admitter{Gate: gate, Pending: admission.NewPending(metrics.New(), gate), Replica: s.replica, Verifier: coop.Verifier}
 	now, log := coop.Roster.Charter.Founded, &fixture.Log{Coop: coop, Device: 1, Key: fixture.Key("phone")}
 	log.Add(fixture.Spend(1, 1), fixture.Spend(1, 1), fixture.Spend(1, 1))
 	for _, raw := range [][]byte{
@@ -35,8 +35,11 @@ func TestAForgedHandInTakesAsMuchWorkOnEitherSideOfTheTip(t *testing.T) {
 		forged.Sign(coop.Ledger, fixture.Key("payee"))
 		forged.Key = fixture.Public("phone")
 		s.replica.Look(func(l *ledger.Ledger) { require.Equal(t, seq > 2, l.Lacks(forged)) })
-		commands := [][]byte{protocol.Command{HandIn: forged}.Encode(coop.Ledger)}
-		return testing.AllocsPerRun(100, func() { require.Empty(t, s.admitHandIns(t.Context(), ledger.Holder{Account: 2}, commands)) })
+		command := protocol.Command{HandIn: forged}.Encode(coop.Ledger)
+		return testing.AllocsPerRun(100, func() {
+			_, _, err := s.admitter.Admit(t.Context(), command, &admission.Payee{Holder: ledger.Holder{Account: 2}})
+			require.Equal(t, protocol.BadSignature, protocol.CodeOf(err))
+		})
 	}
 	confirmed, beyond := work(2), work(3)
 	t.Log(confirmed, beyond)

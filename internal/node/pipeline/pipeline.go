@@ -69,7 +69,7 @@ func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifie
 	s := &Session{
 		replica: p.Replica, members: p.Members, gate: p.Gate, recovery: p.Recovery, metrics: p.Metrics, lies: p.Lies, log: p.Log,
 		roster: roster, verifier: verifier, credulous: p.Credulous, floor: floor, tempo: &p.tempo,
-		pending: admission.NewPending(p.Metrics, &p.Gate.Load),
+		pending: admission.NewPending(p.Metrics, p.Gate),
 		clearer: membership.NewClearer(p.Prober, roster, verifier),
 	}
 	if !p.NoIdleGrace {
@@ -134,13 +134,6 @@ func (p *Pipeline) Serving() (*Session, error) {
 		return nil, admission.ErrRetired
 	}
 	return nil, admission.ErrCatchingUp
-}
-
-// Hurry has an idle committee make a block now.
-func (p *Pipeline) Hurry() {
-	if s := p.session.Load(); s != nil {
-		s.engine.Hurry()
-	}
 }
 
 // Gap is how far apart new callers are let in.

@@ -105,7 +105,7 @@ func (s *Session) verify(block consensus.Block) verifiedBlock {
 	commands := make([]*protocol.Verified, len(block.Commands))
 	var unchecked [][]byte
 	for i, raw := range block.Commands {
-		if commands[i] = s.pending.Verified(protocol.HashOf(raw)); commands[i] == nil {
+		if commands[i] = s.pending.Verified(raw); commands[i] == nil {
 			unchecked = append(unchecked, raw)
 		}
 	}
@@ -134,7 +134,7 @@ func (s *Session) verify(block consensus.Block) verifiedBlock {
 // It goes by the newest rules, since the peer may be past a handover that this node has yet to follow.
 func (s *Session) inspect(sender peer.ID, raw []byte) {
 	verifier := s.verifier
-	if verifier.Rules = protocol.NewestRules; !protocol.IsSync(raw) || s.credulous {
+	if verifier.Rules = protocol.NewestRules; !protocol.IsSync(raw) && !protocol.IsRelay(raw) || s.credulous {
 		return
 	} else if _, err := verifier.Verify(raw); err != nil {
 		s.lies.Reporter("command")(sender)

@@ -76,13 +76,6 @@ func (l *Load) measure() (fullness, room float64) {
 	return float64(l.underWay) / room, room
 }
 
-// UnderWay counts the requests that have begun and not ended.
-func (l *Load) UnderWay() int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.underWay
-}
-
 // Fullness is 1 when the room is just used up.
 func (l *Load) Fullness() float64 {
 	fullness, _ := l.measure()

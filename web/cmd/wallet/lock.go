@@ -29,7 +29,7 @@ func start(name, near string) (err error) {
 	began := time.Now()
 	awake := func() time.Duration { return time.Since(began) } // by performance.now, and not by the date
 	transport := bridge.NewTransport(near)
-	p := &program{config: wallet.Config{Handovers: bridge.Handovers(), Transport: transport, Greeting: transport.Greeting, Cold: transport.Cold, Near: near, Now: time.Now, Awake: awake}}
+	p := &program{config: wallet.Config{Handovers: bridge.Handovers(), Transport: transport, Cold: transport.Cold, Near: near, Now: time.Now, Awake: awake}}
 	if p.config.Roster, err = bridge.Roster(); err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (w *Wallet) online(ctx context.Context, limit time.Duration, job func(conte
 // linkOptions are what the wallet knows of its link, for each new client.
 func (w *Wallet) linkOptions() client.Options {
 	book, _ := w.notebook.Read() // without it, the wallet only calls more nodes
-	return client.Options{Handshake: cmp.Or(w.timedHandshake(), book.Handshake), Greeting: w.config.Greeting, Cold: w.config.Cold, Random: w.config.Random, Experience: &w.experience}
+	return client.Options{Handshake: cmp.Or(w.timedHandshake(), book.Handshake), Cold: w.config.Cold, Random: w.config.Random, Experience: &w.experience}
 }
 
 // Hurry tells the latest sync that something is waiting behind it.

@@ -35,10 +35,9 @@ type Config struct {
 	Roster    *protocol.Roster
 	Handovers []byte // as in device.Config
 	Transport client.Transport
-	// Greeting, Cold and Random may be nil. See client.Options.
-	Greeting func(protocol.Node) []byte
-	Cold     func(protocol.Node) bool
-	Random   func(n int64) int64
+	// Cold and Random may be nil. See client.Options.
+	Cold   func(protocol.Node) bool
+	Random func(n int64) int64
 	// Near is the web address of a node to which the browser is already connecting, or empty.
 	Near string
 	// Storage returns a handle on the durable list with this name.

@@ -1,0 +1,180 @@
+package admission
+
+import (
+	"container/list"
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// This file decides which hand-ins get in. They have a window: only so much of them may be with consensus at once, which bounds
+// what they add to the links and blocks that refills go through. The window follows how long commands take, so it
+// need not know what the node is short of. Devices are told of it before they upload, but it binds those that do not listen too.
+// journal/one-visit.md has the measurements.
+
+// A hand-in's weight is the bytes that are ordered for it, and about as many more as cost what its signature and its seal do.
+const (
+	commandWeight, sealWeight = 512, 2048
+
+	leastWindow, firstWindow, mostWindow = 32 << 10, 128 << 10, 2 << 20
+	// mostPromised is about the weight of one query's hand-ins.
+	mostPromised = 72 << 10
+	// askedFor is how many windows of hand-ins may be with consensus, in line or promised.
+	askedFor = 1.5
+	// leastTake is how many hand-ins are worth a query, unless the device has fewer.
+	leastTake = 8
+
+	// Hand-ins may slow commands by allowedDelay, but not beyond slowest, and any slack for far nodes or slow disks.
+	allowedDelay, slowest = 120 * time.Millisecond, 600 * time.Millisecond
+	// promiseFades is how soon room that was offered is free again, if nothing comes.
+	promiseFades = 500 * time.Millisecond
+	// LinePatience is how long a query's hand-ins wait for the window. After twice that, its device would send copies to other nodes.
+	LinePatience = 500 * time.Millisecond
+
+	// A device that is put off stays away for about twice as long as the node has been short of room, within these bounds.
+	leastAway, crowdedAway, mostAway = 3 * time.Second, 10 * time.Second, 20 * time.Second
+	// shortageFades is how soon a shortage is forgotten while there is room.
+	shortageFades = 30 * time.Second
+)
+
+// A Room holds the hand-ins' window.
+type Room struct {
+	// backlog is how full refills make the node, with the callers at its door; slack is Load.Slack.
+	backlog func() float64
+	slack   func() time.Duration
+
+	mu       sync.Mutex
+	window   float64       // if there were no refills
+	held     float64       // the weight that is with consensus
+	waiting  float64       // and that in line
+	line     list.List     // of *waiter
+	promised float64       // and that which devices have been asked for
+	mean     float64       // of one hand-in, lately
+	pressed  bool          // the window has been the limit since it was last steered
+	usual    time.Duration // how long a command takes with few hand-ins about
+	shortage time.Duration
+	offered  time.Time
+}
+
+type waiter struct {
+	weight float64
+	in     chan struct{}
+}
+
+func newRoom(backlog func() float64, slack func() time.Duration) *Room {
+	return &Room{backlog: backlog, slack: slack, window: firstWindow, mean: 4 << 10}
+}
+
+// left is the window that refills leave. It is never nothing.
+func (r *Room) left() float64 {
+	return max(r.window*min(2*(1-r.backlog()), 1), leastWindow)
+}
+
+// Offer tells a device with so many open receipts how many to hand in now, or else when to come back.
+// If some of its hand-ins have just been passed over, there is no room.
+func (r *Room) Offer(open, passedOver int) client.Room {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	passed := r.tick()
+	window := r.left()
+	// Promises alone never use the room up, or a member could keep others out by asking for room and bringing nothing.
+	take := min(int((askedFor*window-r.held-r.waiting-min(r.promised, window))/r.mean), open, protocol.MaxHandIns)
+	if passedOver > 0 || take < min(open, leastTake, max(int(window/2/r.mean), 1)) {
+		r.pressed = true
+		return client.Room{PassedOver: passedOver, ComeBack: r.putOff(passed)}
+	}
+	r.promised += min(float64(take)*r.mean, mostPromised)
+	r.shortage = time.Duration(float64(r.shortage) * fade(passed, shortageFades))
+	return client.Room{Take: take}
+}
+
+// putOff spreads returns over a time that grows with the shortage. So a short one costs
+// a short wait, and a long one few visits, though nothing forecasts its end.
+func (r *Room) putOff(passed time.Duration) time.Duration {
+	if passed > leastAway {
+		r.shortage = time.Duration(float64(r.shortage) * fade(passed, shortageFades))
+	} else {
+		r.shortage = min(r.shortage+passed, mostAway)
+	}
+	least := leastAway
+	if r.backlog() > 1 {
+		least = crowdedAway
+	}
+	away := min(max(2*r.shortage, least), mostAway)
+	return away/2 + rand.N(away)
+}
+
+func (r *Room) tick() (passed time.Duration) {
+	now := time.Now()
+	passed, r.offered = now.Sub(r.offered), now
+	r.promised *= fade(passed, promiseFades)
+	return passed
+}
+
+func fade(passed, over time.Duration) float64 { return math.Exp(-float64(passed) / float64(over)) }
+
+// enter waits until the window has a place for a hand-in, which it holds until leave is called. Callers are served in order.
+func (r *Room) enter(ctx context.Context, command *protocol.Verified) (leave func(), _ error) {
+	w := &waiter{float64(len(command.Raw) + commandWeight + sealWeight*len(command.TailKeys)), make(chan struct{})}
+	r.mu.Lock()
+	place := r.line.PushBack(w)
+	r.waiting, r.promised, r.mean = r.waiting+w.weight, max(r.promised-w.weight, 0), r.mean+(w.weight-r.mean)/64
+	r.letIn()
+	r.mu.Unlock()
+	select {
+	case <-w.in:
+	case <-ctx.Done():
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	select {
+	case <-w.in:
+		return func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.held -= w.weight
+			r.letIn()
+		}, nil
+	default:
+		r.waiting -= w.weight
+		r.line.Remove(place)
+		return nil, ErrNoRoom
+	}
+}
+
+func (r *Room) letIn() {
+	if r.line.Len() == 0 {
+		return
+	}
+	for window := r.left(); r.line.Len() > 0 && r.held < window; {
+		w := r.line.Remove(r.line.Front()).(*waiter)
+		r.waiting, r.held = r.waiting-w.weight, r.held+w.weight
+		close(w.in)
+	}
+	r.pressed = r.pressed || r.line.Len() > 0
+}
+
+// steer moves the window, given how long this node's commands of one block took.
+func (r *Room) steer(took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.usual == 0 {
+		r.usual = took
+	} else if took < r.usual { // so that an earlier crowd is soon forgotten
+		r.usual += (took - r.usual) / 4
+	} else if r.held <= 2*leastWindow {
+		r.usual += (took - r.usual) / 16
+	}
+	aim := min(r.usual+allowedDelay, slowest+r.slack())
+	// A window that is not being used has not been put to the test, and so must not grow.
+	if change := 1 + min(max(float64(aim-took)/float64(aim)/2, -0.2), 0.15); change < 1 && r.held > leastWindow || change > 1 && r.pressed {
+		r.window = min(max(r.window*change, leastWindow), mostWindow)
+	}
+	r.pressed = false
+	r.letIn()
+}
