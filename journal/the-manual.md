@@ -33,7 +33,7 @@ We chose the last, [Earlier versions](../docs/earlier-versions.md). A few old ru
 
 ## What it cost
 
-The manual grew, to 53,399 words. Plain sentences are longer than riddles, and little could be left out without dropping a rule or a limit. To shorten it, the product needs fewer cases.
+The manual grew, to 53,395 words. Plain sentences are longer than riddles, and little could be left out without dropping a rule or a limit. To shorten it, the product needs fewer cases.
 
 ## What the programs did wrong
 
