@@ -19,9 +19,8 @@ import (
 const syncHelp = `Have this device's payments confirmed, and refill its grant.
 
 It also learns what became of the receipts that the device keeps, and hands in
-those whose payers have not synced. Only while payers are syncing in great
-numbers, as after an outage, does it leave the receipts to them. With --wait
-it then stays until they have synced, and settles the receipts.
+those that the ledger lacks. If the nodes have no room for them, as may happen
+after an outage, it says when to sync again. With --wait it comes back by itself.
 
 A sync can be cut off or repeated at any moment, and the device can pay all the
 while. If the payments are confirmed but the refill is refused, the sync still
@@ -42,11 +41,10 @@ func syncCommand() *cobra.Command {
 		want, err = device.ParseWant(text)
 		return err
 	})
-	// --hand-in settles receipts without waiting out a rush. It is off since their payers are
-	// about to confirm them, and every payee handing in would swamp the nodes. Turn it on if
-	// signal will be brief. Its gain was not measured (journal/settling.md, "When to hand in").
-	handIn := cmd.Flags().Bool("hand-in", false, "hand in the kept receipts now, even while payers are syncing in great numbers")
-	wait := cmd.Flags().Bool("wait", false, "if payers are syncing in great numbers, stay until the kept receipts can be settled")
+	// --hand-in saves a second visit, of up to half a minute later, when the nodes are short of room. It is off since a crowd that
+	// stays in line slows everybody's refills (journal/one-visit.md). Use it if signal will be brief.
+	handIn := cmd.Flags().Bool("hand-in", false, "hand in the kept receipts now, even if that means waiting for the nodes to have room")
+	wait := cmd.Flags().Bool("wait", false, "if the nodes have no room for the kept receipts, come back until they have")
 	return online(cmd, byDevice, func(s *session, _ []string) (cli.Result, error) {
 		if cmd.Flags().Changed("want") {
 			if err := s.device.SetWant(want); err != nil {
