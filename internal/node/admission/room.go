@@ -36,8 +36,9 @@ const (
 	// LinePatience is how long a query's hand-ins wait for the window. After twice that, its device would send copies to other nodes.
 	LinePatience = 500 * time.Millisecond
 
-	// A device that is put off stays away for about twice as long as the node has been short of room, within these bounds.
-	leastAway, crowdedAway, mostAway = 3 * time.Second, 10 * time.Second, 20 * time.Second
+	// A device that is put off stays away for about twice as long as the node has been short of room, from leastAway to mostAway.
+	// It stays away for crowdedAway if refills fill the node, since its return would delay them.
+	leastAway, crowdedAway, mostAway = 3 * time.Second, 30 * time.Second, 16 * time.Second
 	// shortageFades is how soon a shortage is forgotten while there is room.
 	shortageFades = 30 * time.Second
 )
@@ -105,7 +106,7 @@ func (r *Room) putOff(passed time.Duration) time.Duration {
 	if r.backlog() > 1 {
 		least = crowdedAway
 	}
-	away := min(max(2*r.shortage, least), mostAway)
+	away := max(min(2*r.shortage, mostAway), least)
 	return away/2 + rand.N(away)
 }
 
