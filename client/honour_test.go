@@ -55,9 +55,13 @@ func (x *lostPhone) honour(first uint64, amount protocol.Amount) protocol.Code {
 
 // charge has the stewards make a sale good from the phone's own account.
 func (x *lostPhone) charge(till keptDevice, sale device.Received) protocol.Code {
-	return x.live.Try(protocol.Action{
-		Kind: protocol.ChargePayer, Account: x.phone.number(), To: till.number(), Amount: sale.Amount, Spend: sale.SpendID, Sale: sale.Entry.ShortHash(),
-	}).Code
+	charge := protocol.Action{Kind: protocol.ChargePayer, Account: x.phone.number(), To: till.number(), Amount: sale.Amount}
+	for _, kept := range fixture.Must(till.Receipts()) {
+		if kept.SpendID == sale.SpendID {
+			require.NoError(x.t, charge.ReadClaim(kept.Claim()))
+		}
+	}
+	return x.live.Try(charge).Code
 }
 
 func (x *lostPhone) wantBalances(shop, mill, friend protocol.Amount) {

@@ -2,10 +2,11 @@ package device
 
 import (
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -121,9 +122,10 @@ func TestARefusedReceiptIsKeptForGoodWithItsEvidence(t *testing.T) {
 	shop.sync()
 	fixture.WantCode(t, shop.compact(), protocol.OK)
 	shop.restart()
-	if list := fixture.Must(shop.Receipts()); !slices.Equal(list, []Received{r}) || len(fixture.Must(shop.HandIn(question))) == 0 {
-		t.Fatalf("it keeps %+v", list)
-	}
+	list := fixture.Must(shop.Receipts())
+	require.EqualExportedValues(t, []Received{r}, list)
+	require.Regexp(t, "^"+r.Claim()+".{200}", list[0].Claim(), "with the payer's signature")
+	require.NotEmpty(t, fixture.Must(shop.HandIn(question)))
 	shop.expectReceive(receipt, protocol.Forked)
 }
 

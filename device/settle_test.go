@@ -80,7 +80,7 @@ func TestReceiptsAreListedOldestFirstUntilTheySettleAndSettleOnce(t *testing.T) 
 	shop.settle(Refused, second)
 	shop.restart()
 	second.Progress = Confirmed
-	require.Equal(t, []Received{first, second}, fixture.Must(shop.Receipts()))
+	require.EqualExportedValues(t, []Received{first, second}, fixture.Must(shop.Receipts()))
 	require.Equal(t, claims[:1], fixture.Must(shop.Unsettled()))
 	require.Equal(t, 1, fixture.Must(shop.Status()).Waiting)
 	require.NotEmpty(t, fixture.Must(shop.HandIn(claims[1])), "the ledger may yet lose it")

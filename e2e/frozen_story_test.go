@@ -99,7 +99,9 @@ func (h *history) provedClaim(shop p.AccountID) {
 	sale := d.Payment(0, 1)
 	charge := p.Action{Kind: p.ChargePayer, Account: m.id, To: shop, Amount: 1_00, Spend: sale.ID(), Sale: p.ShortHash{1}.For(p.ForStaff), Proof: sale.Proof()}
 	h.order(p.NotOwed, charge)
-	charge.Sale = sale.Entry.ShortHash().For(p.ForStaff)
+	charge.Sale, charge.Proof = sale.Entry.ShortHash().For(p.ForStaff), nil
+	h.order(p.NotOwed, charge)
+	charge.Proof = sale.Proof()
 	h.order(p.OK, charge)
 }
 
@@ -534,7 +536,9 @@ func (h *history) cooperative() {
 	makeGood.Displaced = true
 	h.order(p.OK, makeGood)
 	h.order(p.UnknownDevice, p.Action{Kind: p.ChargePayer, Account: seller.id, To: owing.id, Amount: 1, Spend: makeGood.Spend})
-	h.order(p.OK, p.Action{Kind: p.ChargePayer, Account: owing.id, To: seller.id, Amount: 1, Spend: p.SpendID{Device: drowned.Device, Seq: 2}})
+	drowned.pay(seller.id, 1, 1)
+	unseen := drowned.Payment(0, 2)
+	h.order(p.OK, p.Action{Kind: p.ChargePayer, Account: owing.id, To: seller.id, Amount: 1, Spend: unseen.ID(), Sale: unseen.Entry.ShortHash(), Proof: unseen.Proof()})
 
 	// The seller leaves with money, and comes back owing nothing for the month between.
 	payOut := p.Action{Kind: p.PayOut, Account: seller.id, To: leaver.id, Amount: 1_00}

@@ -15,7 +15,7 @@ It found four bugs, and all are fixed: an old folder could not be read on a full
 | Real devices paid with all nodes ended, all paused, or three paused. | A plain request was always paid within a second. With three paused under version 4, a link was refused after 17 s, with advice to add `--anyway`. |
 | Real stewards gave a receipt number again, in its three forms, under each version. | The payee was paid once. |
 | Transcripts made sales good in whole and in part, and then refunded them, filled the gap or wiped the till. | The shop's balance was right. A bill can get a second `bill.confirmed`, which the manual allows. |
-| The payer's new device paid a bill that had been made good. | It paid again: [3300](bugs/3300-a-bill-that-was-made-good-is-paid-again.md), which is open. |
+| The payer's new device paid a bill that had been made good. | It paid again: [3300](bugs/3300-a-bill-that-was-made-good-is-paid-again.md), which has since been fixed. |
 | What is left of 2801. | The page of limits lacked it, and no test was expected to fail. It is now [3301](bugs/3301-an-unsigned-claim-is-recouped-from-another-sale.md). |
 | The first reader's fixes. | Real reads leave an old table unchanged, and 3.0.0 says `newer_version`. The transcript of 3232 fails without its fix, and that of 3233 passes. |
 

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -30,8 +33,12 @@ func TestMakingGoodASaleBehindAGapPaysNoOtherTillsBill(t *testing.T) {
 }
 
 func unpaidWages(t *testing.T, before ...string) *world {
+	return unpaidWagesUnder(t, "rules 4 restorable", before...)
+}
+
+func unpaidWagesUnder(t *testing.T, rules string, before ...string) *world {
 	w := newWorld(t)
-	w.plays(append([]string{"open ada 0.00 phone"}, before...)...)
+	w.plays(append([]string{rules, "open ada 0.00 phone"}, before...)...)
 	w.plays("open boss 100.00", "add office to boss", "backup", "office syncs",
 		"office pays ada 10.00 as wages", "phone takes wages", "restore", "add new to boss replacing office", "phone syncs")
 	return w
@@ -48,7 +55,8 @@ func TestAClaimMustSayWhetherATillForStaffMayReadIt(t *testing.T) {
 }
 
 func TestATillThatIsAddedLaterDoesNotReadWagesThatWereMadeGood(t *testing.T) {
-	require.Equal(t, "0", unpaidWages(t).plays("make-good wages from boss", "add till to ada receive-only", "till syncs", "till lists"))
+	require.Equal(t, "0", unpaidWages(t).plays("make-good wages from boss off phone", "add till to ada receive-only", "till syncs", "till lists"))
+	require.Equal(t, "0", unpaidWagesUnder(t, "rules 3 restorable").plays("make-good wages from boss", "add till to ada receive-only", "till syncs", "till lists"))
 }
 
 func TestATillForStaffHearsThatATypedReceiptWhichItKeepsIsMadeGood(t *testing.T) {
@@ -57,12 +65,12 @@ func TestATillForStaffHearsThatATypedReceiptWhichItKeepsIsMadeGood(t *testing.T)
 }
 
 // madeGoodBehindAGap returns what a shop has after the sale r was made good, and that or its rival r2 was then confirmed.
-func madeGoodBehindAGap(t *testing.T, confirmed string, how ...string) string {
+func madeGoodBehindAGap(t *testing.T, confirmed string) string {
 	w := newWorld(t)
 	w.plays("open shop 0.00 till second", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 100.00 office", "backup",
 		"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till bills 10.00 named a as q", "second bills 10.00 named b as q2",
 		"phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes "+confirmed, "restore", "till syncs",
-		"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till "+strings.Join(how, " "), "till syncs", "stall syncs", "second syncs")
+		"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till", "till syncs", "stall syncs", "second syncs")
 	require.EqualValues(t, 2, w.live.Account(w.accounts["ana"]).Devices[0].Tip)
 	return w.plays("balance shop")
 }
@@ -82,11 +90,11 @@ func TestABillIsNoLongerPaidOnceAnotherSaleHasTakenItsMoneyBack(t *testing.T) {
 		for other, want := range map[string]string{"10.00": "refused 0.00", "4.00": "partial 6.00"} {
 			t.Run(meanwhile+" "+other, func(t *testing.T) {
 				w := newWorld(t)
-				w.plays("open shop 0.00 till second", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 200.00 office", "backup",
+				w.plays("rules 3 restorable", "open shop 0.00 till second", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 200.00 office", "backup",
 					"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till bills 10.00 named a as q", "second bills "+other+" named b as q2",
 					"phone copied as twin", "phone pays q as r", "twin pays q2 as r2", "till takes r", "second takes r2", "restore", "till syncs",
 					"add new to ana replacing phone", "office pays ana 50.00", "office syncs")
-				sale := w.receipts["r"].Payment // Its receipt number is cut short of the payer's signature.
+				sale := w.receipts["r"].Payment // Version 3 has no room for the payer's signature.
 				w.order(protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["ana"], To: sale.Entry.To, Amount: 10_00, Spend: sale.ID(), Sale: sale.Entry.ShortHash().For(protocol.ForStaff)})
 				w.plays(meanwhile, "stall syncs", "second syncs")
 				require.Regexp(t, "^(refused|pending|partial)", w.plays("till syncs", "till finds a"))
@@ -109,8 +117,9 @@ func TestATillForStaffThatHasOnlyHeardOfVersionThreeDoesNotShutItselfOut(t *test
 }
 
 // waitsBehindAGap leaves a bill of 10.00 with a receipt r that the ledger cannot pay, from a phone that is lost.
-func waitsBehindAGap(t *testing.T) *world {
+func waitsBehindAGap(t *testing.T, first ...string) *world {
 	w := newWorld(t)
+	w.plays(first...)
 	w.plays("open shop 100.00 till", "open ben 0.00 stall", "open ana 100.00 phone", "open boss 100.00 office", "backup",
 		"phone pays ben 1.00 as first", "stall takes first", "phone syncs", "till listens", "till bills 10.00 named a as q", "phone pays q as r", "till takes r",
 		"restore", "till syncs", "add new to ana replacing phone", "office pays ana 50.00", "office syncs", "till tells")
@@ -148,10 +157,93 @@ func TestAFalseReceiptNumberDoesNotPayTwice(t *testing.T) {
 		charge.Sale[i] ^= 0x80
 		require.Equal(t, protocol.NotOwed, w.live.Try(charge).Code)
 	}
-	charge.Proof = nil
+	charge.Sale, charge.Proof.Entry.Ref = sale.Entry.ShortHash(), "another bill"
+	require.Equal(t, protocol.NotOwed, w.live.Try(charge).Code)
+
+	w = waitsBehindAGap(t, "rules 3 restorable") // which takes an order with no signature
+	charge.Sale[0], charge.Proof = ^charge.Sale[0], nil
 	require.Equal(t, protocol.OK, w.live.Try(charge).Code)
-	require.Equal(t, "10.00", w.plays("stall syncs", "till syncs", "till syncs", "balance shop"))
+	require.Equal(t, "10.00", w.plays("rules 4", "stall syncs", "till syncs", "till syncs", "balance shop"))
 	require.EqualValues(t, 2, w.live.Account(w.accounts["ana"]).Devices[0].Tip)
+}
+
+func TestASaleThatAnotherCouldRecoupIsMadeGoodOnlyWithItsSignature(t *testing.T) {
+	w := waitsBehindAGap(t)
+	sale, reader := w.receipts["r"].Payment, w.client().Reader(w.live.Stewards[0])
+	for _, hash := range []protocol.ShortHash{{}, sale.Entry.ShortHash().For(protocol.ForStaff)} {
+		charge := protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["ana"], To: w.accounts["shop"], Amount: 10_00, Spend: sale.ID(), Sale: hash}
+		require.Equal(t, protocol.NotOwed, w.live.Try(charge).Code)
+		require.ErrorContains(t, steward.CheckClaim(t.Context(), reader, &charge), "without the payer's signature")
+	}
+	require.Equal(t, "10.00", w.plays("make-good r from ana off till", "balance shop"))
+}
+
+func TestAReceiptFromVersionThreeIsMadeGoodWithItsSignatureUnderFour(t *testing.T) {
+	w := waitsBehindAGap(t, "rules 3 restorable")
+	charge := protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["ana"], To: w.accounts["shop"], Amount: 10_00, Spend: w.receipts["r"].Payment.ID()}
+	warnings := func() []protocol.Sentence {
+		c := w.client()
+		fixture.Must(c.Latest(t.Context()))
+		return fixture.Must(steward.Draft(charge, time.Now()).Warnings(t.Context(), c.Reader(w.live.Stewards[0]), c.Roster()))
+	}
+	require.Contains(t, fmt.Sprint(warnings()), "this money goes back if the device was copied")
+	require.Equal(t, "10.00", w.plays("rules 4", "till syncs", "make-good r from ana off till", "balance shop"))
+	require.Empty(t, warnings())
+}
+
+func TestABillThatWasMadeGoodFromItsPayerIsNotPaidAgain(t *testing.T) {
+	for name, steps := range map[string][]string{
+		"after a sync":                {"new syncs", "new pays q"},
+		"with signal, and no sync":    {"new pays q online"},
+		"with no signal, after that":  {"new pays q online", "new pays q"},
+		"when it has heard it twice":  {"new pays q online", "new syncs", "new pays q"},
+		"once the spend is confirmed": {"new pays q online", "stall syncs", "till syncs", "new syncs", "new pays q"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := waitsBehindAGap(t)
+			w.plays("new syncs", "make-good r from ana off till")
+			require.Equal(t, "already_paid", w.plays(steps...))
+			require.EqualValues(t, 10_00, fixture.Must(w.phones["new"].Read(w.requests["q"].Text)).Earlier)
+			require.NotContains(t, w.plays("new syncs", "new warns"), "overpaid")
+			require.Equal(t, "20.00", w.plays("till bills 10.00 named b as q2", "new pays q2 online", "balance shop"))
+		})
+	}
+}
+
+func TestOnlyTheRestOfABillThatWasPartlyMadeGoodIsPaid(t *testing.T) {
+	w := waitsBehindAGap(t)
+	require.Equal(t, "already_paid", w.plays("make-good r 4.00 from ana off till", "new syncs", "new pays q 6.01"))
+	require.Equal(t, "10.00", w.plays("new pays q 6.00 online", "balance shop"))
+}
+
+func TestAPayerIsToldIfTheStewardsMakeGoodABillThatItHasPaidAgain(t *testing.T) {
+	w := waitsBehindAGap(t)
+	require.Equal(t, "overpaid", w.plays("new syncs", "new pays q as again online", "office pays ana 20.00", "office syncs", "make-good r from ana off till", "new syncs", "new warns"))
+
+	w = waitsBehindAGap(t)
+	w.plays("new syncs", "new pays q as again online", "office pays ana 20.00", "office syncs", "make-good r from ana off till", "new syncs", "till syncs")
+	require.Empty(t, w.plays("till refunds r", "till syncs", "new syncs", "new warns"))
+}
+
+func TestUnderVersionThreeABillThatMayHaveBeenMadeGoodIsNotPaidUnasked(t *testing.T) {
+	w := waitsBehindAGap(t, "rules 3 restorable")
+	asked := func(request string) member.Draft {
+		d := fixture.Must(w.phones["new"].Read(w.requests[request].Text))
+		require.True(t, w.phones["new"].Ask(t.Context(), w.client(), &d))
+		return d
+	}
+	w.plays("new syncs", "till bills 7.00 named b as older", "make-good r from ana off till")
+	for _, offer := range []member.Offer{{}, {Amount: 10_00, Unattended: true}} {
+		_, err := asked("q").Payable(offer)
+		require.ErrorContains(t, err, "the stewards have paid this payee 10.00")
+	}
+	require.EqualValues(t, 7_00, fixture.Must(asked("older").Payable(member.Offer{Amount: 7_00})))
+
+	w.plays("wait 1h", "office pays ben 1.00", "office syncs", "till syncs", "till bills 10.00 named c as newer")
+	require.Equal(t, member.AsAsked, asked("newer").Demand())
+
+	w.plays("stall syncs", "phone syncs", "new syncs") // The spend is confirmed, and shows which bill it paid.
+	require.Equal(t, []member.Demand{member.Settled, member.AsAsked}, []member.Demand{asked("q").Demand(), asked("older").Demand()})
 }
 
 func TestASaleThatIsMadeGoodByItsNumberAloneIsNotTakenForItsConfirmedRival(t *testing.T) {

@@ -53,22 +53,3 @@ func TestAPayersClockDoesNotMakeATypedPaymentUnderAnOldGrantSeemOld(t *testing.T
 		t.Errorf("a new payment is %s", said)
 	}
 }
-
-func TestABillThatWasMadeGoodFromItsPayerIsNotPaidAgain(t *testing.T) {
-	if knownbug.Shown(t, 3300, "the shop has 20.00") {
-		return
-	}
-	w := waitsBehindAGap(t)
-	if has := w.plays("make-good r from ana off till", "new syncs", "new pays q online", "balance shop"); has != "10.00" {
-		t.Errorf("the shop has %s for a bill of 10.00", has)
-	}
-}
-
-func TestASaleThatWasMadeGoodWithNoSignatureIsNotRecoupedFromAnother(t *testing.T) {
-	if knownbug.Shown(t, 3301, "the shop has 10.00") {
-		return
-	}
-	if has := madeGoodBehindAGap(t, "r2", "unsigned"); has != "20.00" {
-		t.Errorf("the shop has %s for its two sales", has)
-	}
-}

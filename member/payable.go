@@ -24,7 +24,7 @@ const (
 	Settled                 // nothing, since the account has paid it
 	PartPaid                // it may not count all that the account has paid, so the member must say how much, up to Most
 	Unheard                 // it is a link that another device may have paid, and the committee has not said
-	Aged                    // it was shown so long ago that another device may have paid some, so the member must say how much
+	Aged                    // another device may have paid some, since it was shown long ago or the account has been Charged, so the member must say how much
 )
 
 // Demand judges a draft that Read has made, and that Ask may have brought up to date. Nothing else does.
@@ -64,6 +64,9 @@ func (d Draft) Payable(o Offer) (protocol.Amount, error) {
 		return 0, protocol.Errorf(protocol.BadAmount, "the request is for %s, not %s", d.Amount, o.Amount)
 	case o.Unattended && d.unheard && demand != Settled:
 		return 0, protocol.Errorf(protocol.Unavailable, "nothing was paid: another device may have paid this link, and the committee could not be asked; try again with signal")
+	case d.Charged > 0 && demand != Settled && (o.Amount == 0 || o.Unattended):
+		return 0, protocol.Errorf(AmountNeeded, "the stewards have paid this payee %s from your account since the bill was made, perhaps for this bill; "+
+			"ask the payee what is due, and then say how much to pay or get a new bill", d.Charged)
 	case o.Amount != 0:
 		return o.Amount, nil
 	case d.Amount == 0:

@@ -80,7 +80,8 @@ func TestTheCreditThatIsWithheldForAWaitingSpendCanMakeItGood(t *testing.T) {
 	fixture.Must(w.client().Surrender(t.Context(), w.phones["restored"].Device))
 	w.order(protocol.Action{Kind: protocol.Suspend, Account: w.accounts["ana"]})
 	w.plays("till syncs")
-	charge := protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["ana"], To: w.accounts["shop"], Amount: 60_00, Spend: w.receipts["r"].Payment.ID()}
+	sale := w.receipts["r"].Payment
+	charge := protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["ana"], To: w.accounts["shop"], Amount: 60_00, Spend: sale.ID(), Sale: sale.Entry.ShortHash(), Proof: sale.Proof()}
 	if code := w.live.Try(charge).Code; code != protocol.OK {
 		t.Errorf("making it good is refused with %s", code)
 	}

@@ -160,7 +160,9 @@ func (w *world) play(s step) string {
 		w.add(s.after("to"), s[1], n)
 	case "rules":
 		rules := fixture.Must(strconv.Atoi(s[1]))
-		if len(w.accounts) == 0 {
+		if slices.Contains(s, "restorable") {
+			w.live, w.backup = ledgertest.Found(ledgertest.Options{Rules: rules}), ledgertest.Found(ledgertest.Options{Rules: rules})
+		} else if len(w.accounts) == 0 {
 			w.live, w.backedUp = ledgertest.Found(ledgertest.Options{Rules: rules}), true
 		} else {
 			w.live.Amend(func(b *protocol.Bylaws) { b.Rules = rules })
@@ -182,9 +184,6 @@ func (w *world) play(s step) string {
 		if slices.Contains(s, "off") {
 			require.NoError(w, a.ReadClaim(fixture.Must(w.phones[s.after("off")].Sale(fmt.Sprintf("%d:%d", a.Spend.Device, a.Spend.Seq))).Claim))
 			require.NotZero(w, a.Sale)
-		}
-		if slices.Contains(s, "unsigned") {
-			a.Proof = nil
 		}
 		if slices.Contains(s, "from") {
 			a.Kind, a.Account = protocol.ChargePayer, w.accounts[s.after("from")]

@@ -39,6 +39,27 @@ func (h ShortHash) Audience() Audience {
 // The line's own reference is just the number, by which earlier releases and scripts find the spend.
 const tagClaim Tag = 7
 
+// tagSaleRef is the field of a line that has the reference of the sale which the payer's account has made good.
+const tagSaleRef Tag = 11
+
+// ForPayer returns the field by which the payer's other devices know which bill the sale paid. A refund pays none.
+func (p *SaleProof) ForPayer() Extension {
+	if p.Entry.Refund != (SpendID{}) {
+		return Extension("").With(tagSaleRef, nil)
+	}
+	return Extension("").With(tagSaleRef, []byte(p.Entry.Ref))
+}
+
+// SaleRef returns the reference in that field, and whether a line has the field.
+func (x Extension) SaleRef() (ref string, said bool) {
+	for tag, value := range x.Fields() {
+		if tag == tagSaleRef {
+			return string(value), true
+		}
+	}
+	return "", false
+}
+
 // ClaimRef is the reference of a posting that makes a sale good or recoups it. sale is zero if the stewards named none.
 func ClaimRef(id SpendID, sale ShortHash, rules int) string {
 	ref := fmt.Sprintf("%d:%d", id.Device, id.Seq)
@@ -53,9 +74,9 @@ func spellSale(sale ShortHash) string { return base64.RawURLEncoding.EncodeToStr
 // note returns the reference and the extension of a transfer's line.
 func (p *Posting) note() (string, Extension) {
 	if number, claim, named := strings.Cut(p.Ref, " "); named && (p.Kind == MovedByMakingGood || p.Kind == MovedByRecouping) {
-		return number, Extension("").With(tagClaim, []byte(claim))
+		return number, Extension("").With(tagClaim, []byte(claim)) + p.More
 	}
-	return p.Ref, ""
+	return p.Ref, p.More
 }
 
 func (x Extension) claim() (a Audience, sale string) {

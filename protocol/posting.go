@@ -24,6 +24,8 @@ type Posting struct {
 	To     AccountID
 	Amount Amount
 	Ref    string
+	// More is for the transfer's line. Append leaves it out, since earlier releases read the journal, and it has no room for a new field.
+	More Extension
 }
 
 func (p *Posting) walk(c *codec.Codec) {

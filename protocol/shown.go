@@ -46,26 +46,22 @@ func (q *Query) ShowsStretch(ledger Hash, i int, key PublicKey) bool {
 	return i < len(q.Shown) && q.ShortHashes[i] == ShortHash{} && key.signed(paymentMessage(ledger, q.Spends[i], 0, ShortHash{}, q.Shown[i].Digest), q.Shown[i].Signature)
 }
 
-// A SaleProof is the Shown of a sale that is to be made good. End is the end of its entry's hash, where a receipt number has the audience.
+// A SaleProof is a sale that is to be made good, with its payer's signature.
 type SaleProof struct {
-	End [3]byte
+	Entry Entry
 	Shown
 }
 
 func (p *SaleProof) walk(c *codec.Codec) {
-	c.Fixed(p.End[:])
+	p.Entry.walk(c)
 	p.Shown.walk(c)
 }
 
 // Proof returns what lets the ledger check that the payer signed this very sale.
-func (p *Payment) Proof() *SaleProof {
-	hash := p.Entry.ShortHash()
-	return &SaleProof{[3]byte(hash[13:]), p.Shown()}
-}
+func (p *Payment) Proof() *SaleProof { return &SaleProof{p.Entry, p.Shown()} }
 
 // Proves reports whether an action's Proof shows that key signed its Sale, as a payment to its payee.
 func (a *Action) Proves(ledger Hash, key PublicKey) bool {
-	hash := a.Sale
-	copy(hash[13:], a.Proof.End[:])
+	hash := a.Proof.Entry.ShortHash()
 	return hash.For(a.Sale.Audience()) == a.Sale && key.signed(paymentMessage(ledger, a.Spend, a.To, hash, a.Proof.Digest), a.Proof.Signature)
 }

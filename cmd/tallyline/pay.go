@@ -154,7 +154,7 @@ func amountToPay(r member.Draft, args []string, part bool) (amount protocol.Amou
 	switch code := protocol.CodeOf(err); {
 	case code == protocol.BadAmount:
 		err = cli.Errorf(code, "%v; ask the payee for a new one, or pay less with --part", err)
-	case code == member.AmountNeeded && r.Amount != 0:
+	case code == member.AmountNeeded && r.Amount != 0 && r.Charged == 0:
 		err = cli.Usagef("this request for %s was made %s, and %v", r.Amount, ago(r.Made), err)
 	case code == member.AmountNeeded:
 		err = cli.Usagef("%v", err)

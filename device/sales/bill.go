@@ -127,7 +127,8 @@ type part struct {
 func (t *Table) partsOf(to protocol.AccountID, ref string) (parts []part) {
 	word := ref[max(0, len(ref)-8):] // the start is like that of many others, and so slow to search for
 	own := t.unlisted(word, func(e *protocol.Entry) bool { return strings.HasPrefix(e.Ref, ref) })
-	for _, s := range slices.AppendSeq(slices.Collect(own), t.billed(to, ref)) {
+	charged, _ := t.chargedFor(to, ref)
+	for _, s := range append(slices.AppendSeq(slices.Collect(own), t.billed(to, ref)), charged...) {
 		if first, due, round := splitRef(s.Ref); first == ref && s.To == to && !s.isRefund() {
 			s, rest := t.paid(s)
 			v := t.judge(s)
@@ -255,6 +256,9 @@ type Unpaid struct {
 	// Unsure says that the request may not count all of those parts, or is so old that another
 	// device may have paid one unheard. The member must then say how much to pay.
 	Unsure bool
+	// Charged is what the stewards have paid the payee from the account since the bill was made, for sales that the
+	// device cannot identify. The bill may be one of those, so it is then Unsure.
+	Charged protocol.Amount
 }
 
 // Unpaid looks for earlier payments towards the request that an entry would answer. made is that request's date, or 0.
@@ -264,9 +268,12 @@ func (t *Table) Unpaid(e protocol.Entry, made protocol.Time) (u Unpaid, owed pro
 	parts := sinceRound(round, t.partsOf(e.To, first))
 	all, old := tally(parts, due), due > 0 && made != 0 && t.Now > made.Add(ShowWithin)
 	u = Unpaid{Earlier: all.Paid, Most: protocol.MaxAmount}
-	if u.Earlier > 0 || old {
+	if due > 0 {
+		_, u.Charged = t.chargedFor(e.To, first)
+	}
+	if u.Earlier > 0 || old || u.Charged > 0 {
 		u.Most = leftOf(due, parts)
-		u.Unsure = old || all.Due != due || u.Most != due
+		u.Unsure = old || u.Charged > 0 || all.Due != due || u.Most != due
 	}
 	return u, leftOf(due, append(parts, part{amount: e.Amount, due: due}))
 }

@@ -2,6 +2,7 @@ package sales
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 
@@ -183,6 +184,7 @@ func (t *Table) entries(s *Sale, v Verdict) (e [8]entry) {
 // file replaces a row, and all that is derived from it. Either may be nil. It is the only writer of rows.
 func (t *Table) file(old *Sale, was Verdict, s *Sale, is Verdict) {
 	t.note(old, was, s, is)
+	t.charges.known = t.charges.known && !isCharge(cmp.Or(s, old))
 	before := t.entries(old, was)
 	for i, e := range t.entries(s, is) {
 		moved := !bytes.Equal(e.key, before[i].key)

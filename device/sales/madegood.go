@@ -119,9 +119,9 @@ func (t *Table) ownAudience() protocol.Audience {
 // Claim returns the receipt number, which the stewards need to make the payment good.
 func (r Received) Claim() string { return protocol.ClaimName(r.SpendID, r.sale, r.proof) }
 
-// proved adds the payer's signature to the Claim of a receipt that lies behind a gap, since the ledger then knows nothing else of it.
+// proved adds the payer's signature to the Claim of an unpaid receipt. From version 4 the ledger needs that, unless the device is barred.
 func (t *Table) proved(r Received, s *Sale) Received {
-	if (r.Waits == NeedsPayer || s.Receipt.Found&Short != 0) && !r.Progress.Settled() && t.Roster.Committee().Rules >= 4 {
+	if r.Progress != Confirmed && t.Roster.Committee().Rules >= 4 {
 		_, own := unpackHandIns(t.handIn(s.Key).packed)
 		if command, err := protocol.DecodeCommand(t.Roster.Ledger, own); err == nil && command.HandIn != nil {
 			r.proof = command.HandIn.Proof()

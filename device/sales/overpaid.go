@@ -20,7 +20,10 @@ type Overpayment struct {
 
 // noteOverpaid is told of each payment that the statement adds to the table. A device never pays more than it knows to be left, so only another's is news.
 func (t *Table) noteOverpaid(s *Sale) {
-	if s.From != t.Account || s.To == t.Account || s.Device == t.Device || s.isRefund() || DueIn(s.Ref) == 0 {
+	if isCharge(s) && s.From == t.Account {
+		s, _ = t.spendOf(s)
+	}
+	if s == nil || s.From != t.Account || s.To == t.Account || s.Device == t.Device || s.isRefund() || DueIn(s.Ref) == 0 {
 		return
 	}
 	if ref := FirstRef(s.Ref); t.overpaid(s.To, ref).Amount > 0 {

@@ -54,6 +54,7 @@ type Table struct {
 	buffer []byte
 
 	audience protocol.Audience // see ownAudience
+	charges  charges
 }
 
 // A Reach says how far a table has got. Its device notes that elsewhere, and so can tell what a damaged table may have forgotten.

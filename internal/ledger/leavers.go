@@ -134,15 +134,20 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.NotOwed}
 	case proved && !a.Proves(l.id, d.key):
 		return protocol.Result{Code: protocol.NotOwed}
+	case l.Rules() >= 4 && !proved && !passed && (d.barredAt == 0 || a.Sale == protocol.ShortHash{}): // recoup could not tell its sale from another
+		return protocol.Result{Code: protocol.NotOwed}
 	case a.Amount > funds:
 		return protocol.Result{Code: protocol.NoFunds}
 	}
+	posting := protocol.Posting{Kind: protocol.MovedByMakingGood, Account: from, To: a.To, Amount: a.Amount, Ref: protocol.ClaimRef(a.Spend, a.Sale, l.Rules())}
 	if proved {
-		l.provedClaims.add(l.claims.len)
+		if l.provedClaims.add(l.claims.len); from != protocol.Reserve {
+			posting.More = a.Proof.ForPayer()
+		}
 	}
 	l.claims.add(metClaim{c, a.Amount, a.Sale, from, false})
 	l.indexClaim(metClaim{c, a.Amount, a.Sale, from, proved})
-	l.transfer(protocol.Posting{Kind: protocol.MovedByMakingGood, Account: from, To: a.To, Amount: a.Amount, Ref: protocol.ClaimRef(a.Spend, a.Sale, l.Rules())})
+	l.transfer(posting)
 	return protocol.Result{}
 }
 

@@ -248,6 +248,14 @@ func (s *stage) action(step stepText) p.Action {
 	a.To, a.Levy = s.accounts[cmp.Or(o["to"], "nobody")].id, p.Levy{Monthly: a.Amount, Share: p.BasisPoints(number(o["share"]))}
 	a.Spend, a.Displaced = p.SpendID{Device: a.Device, Seq: uint64(number(o["seq"]))}, o["displaced"] != ""
 	a.First = a.Spend.Seq
+	if d := s.phones[o["sale"]]; d != nil {
+		sale := d.Payment(0, a.Spend.Seq)
+		if a.Sale = sale.Entry.ShortHash(); o["unsigned"] == "" {
+			a.Proof = sale.Proof()
+		}
+	} else if o["sale"] == "made-up" {
+		a.Sale = p.ShortHash{1}
+	}
 	for name := range strings.FieldsFuncSeq(o["replaces"], func(r rune) bool { return r == ',' }) {
 		a.Replaces = append(a.Replaces, s.phones[name].Device)
 	}

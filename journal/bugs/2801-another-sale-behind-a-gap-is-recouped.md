@@ -13,7 +13,7 @@ The ledger took the first 10.00 back, so both bills were `confirmed` and the sho
 
 **Fix.** From version 4, the receipt number of a sale behind a gap carries the payer's signature, and so does the order. The ledger checks it, and then compares the hashes. A made-up hash has no signature, so it cannot pay twice.
 
-**Cost.** Such a number has over 200 characters. An order with no signature is still taken, and is recouped as before. Refusing it would strand a number that was noted from an earlier release, or from a wallet that has since been erased. That remainder is [3301](3301-an-unsigned-claim-is-recouped-from-another-sale.md).
+**Cost.** Such a number has over 200 characters. At first an order with no signature was still taken, and was recouped as before. [3301](3301-an-unsigned-claim-is-recouped-from-another-sale.md) ended that.
 
 **Tests.** `TestASaleThatWasMadeGoodBehindAGapIsNotRecoupedFromAnother` and `TestAFalseReceiptNumberDoesNotPayTwice`, in `member`.
 

@@ -195,7 +195,7 @@ func (m *Market) judgeClaims(h history) {
 	for _, d := range m.decided(protocol.MakeGood) {
 		var paid, kept protocol.Amount
 		for _, line := range h.lines[d.To] {
-			if line.Kind == protocol.MovedBySpend && line.To == d.To && spendIn(line).SpendID == d.Spend {
+			if line.Kind == protocol.MovedBySpend && line.To == d.To && spendIn(line).SpendID == d.Spend && new(line.Entry()).ShortHash() == d.Sale {
 				paid += line.Amount
 			} else if line.Device == 0 && line.Ref == d.transfer().ref {
 				kept += changeTo(d.To, line)

@@ -84,7 +84,7 @@ func (t *trader) show(till *trader, s spend, text string, committees uint32) boo
 		return false
 	}
 	// It is noted first, since the till may settle it at once.
-	r := &receipt{payer: t, till: till}
+	r := &receipt{payer: t, till: till, payment: &parsed.Payment}
 	t.note("receipts_shown", func() { t.receipts[s] = r })
 	till.hand.Lock()
 	got, err := till.device.Receive(text)

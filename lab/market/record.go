@@ -43,6 +43,7 @@ func spendOf(r device.Received) spend {
 // A receipt is one that a till accepted.
 type receipt struct {
 	payer, till *trader
+	payment     *protocol.Payment
 	good        bool // the till called it so
 	progress    device.Progress
 	// elsewhere is what the account's other till, which was shown it too, has come to believe.

@@ -86,20 +86,20 @@ func (m *Market) administer(ctx context.Context, end time.Time) {
 // makeGood tries to pay for receipts that no till has seen confirmed: a few of cheats', whether or not that was
 // done before, and one of anybody else's.
 func (m *Market) makeGood(ctx context.Context, dice *rand.Rand) {
-	var claims []spend
+	claims := map[spend]*protocol.Payment{}
 	m.note("rounds_of_claims", func() {
 		room := map[bool]int{true: 1 + dice.IntN(4), false: 1}
 		for s, r := range m.receipts {
 			if cheat := r.payer.copied.Load(); r.progress != device.Confirmed && int(s.to) <= m.Accounts && room[cheat] > 0 {
-				claims, room[cheat] = append(claims, s), room[cheat]-1
+				claims[s], room[cheat] = r.payment, room[cheat]-1
 			}
 		}
 	})
-	for _, s := range claims {
+	for s, sale := range claims {
 		view, err := m.client(nil).Reader(m.Steward).Read(ctx, protocol.Query{Kind: protocol.QuerySpends, Account: s.to, Spends: []protocol.SpendID{s.SpendID}})
 		if m.expect(NoFalseRefusal, protocol.OK, err, "looking up %+v", s); err == nil && view.Spends[0].Line == nil {
 			for range 2 { // the second is a new order, which must pay nothing
-				m.decide(ctx, protocol.Action{Kind: protocol.MakeGood, To: s.to, Amount: s.amount, Spend: s.SpendID, Displaced: view.Spends[0].Confirmed})
+				m.decide(ctx, protocol.Action{Kind: protocol.MakeGood, To: s.to, Amount: s.amount, Spend: s.SpendID, Sale: sale.Entry.ShortHash(), Proof: sale.Proof(), Displaced: view.Spends[0].Confirmed})
 			}
 		}
 	}

@@ -24,6 +24,11 @@ func CheckClaim(ctx context.Context, reader client.Reader, action *protocol.Acti
 		return protocol.Errorf(protocol.NotOwed, "device %d is barred, and another of its sales may yet be confirmed as %d:%d; "+
 			"give the whole receipt number, which the payee's till shows with the payment", spend.Device, spend.Device, spend.Seq)
 	}
+	if spend.Barred == protocol.OK && !spend.Confirmed && action.Proof == nil && reader.Rules() >= 4 {
+		return protocol.Errorf(protocol.NotOwed, "without the payer's signature, another sale numbered %d:%d could take this money back; "+
+			"have the payee update and sync the device that has the receipt, and paste the whole receipt number that it then shows, which is very long; "+
+			"if no device has the receipt any more, make an ordinary payment from the cooperative for it", spend.Device, spend.Seq)
+	}
 	action.Displaced = spend.Confirmed
 	return checkNamed(ctx, reader, action)
 }
@@ -46,6 +51,16 @@ func checkNamed(ctx context.Context, reader client.Reader, action *protocol.Acti
 			"give the whole receipt number, which the payee's till shows with the payment", action.To, action.Spend.Device, action.Spend.Seq)
 	}
 	return nil
+}
+
+// unprovedClaim warns of what the rules before version 4 cannot prevent. Refusing the order would leave the payee unpaid until then.
+func unprovedClaim(ctx context.Context, reader client.Reader, action protocol.Action) ([]protocol.Sentence, error) {
+	view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QuerySpends, Account: action.To, Spends: []protocol.SpendID{action.Spend}})
+	if err != nil || view.Spends[0].Barred != protocol.OK || view.Spends[0].Confirmed {
+		return nil, err
+	}
+	return []protocol.Sentence{{"Before version 4 of the rules, this money goes back if the device was copied and another sale to ", action.To,
+		" is confirmed under the same number. The payee's till then says so, and you can make an ordinary payment from the cooperative for it."}}, nil
 }
 
 // checkClaims has each steward look the spends up afresh, since the ledger takes an order's word for whom they paid.

@@ -14,10 +14,11 @@ func (orders Orders) Warnings(ctx context.Context, reader client.Reader, roster 
 	action := orders[0].Action // Only imports and lists of limits have more, and they have previews of their own.
 	if _, _, once := action.Identity(); once && !action.Kind.Opens() {
 		used, err := usedReference(ctx, reader, action)
-		if len(used) > 0 || err != nil || action.Kind != protocol.PayOut {
+		if len(used) > 0 || err != nil {
 			return used, err
+		} else if action.Kind == protocol.PayOut {
+			return doubtfulPayOut(ctx, reader, action)
 		}
-		return doubtfulPayOut(ctx, reader, action)
 	} else if action.Kind == protocol.UndoMove {
 		return nothingToUndo(ctx, reader)
 	}
@@ -86,7 +87,11 @@ func usedReference(ctx context.Context, reader client.Reader, action protocol.Ac
 
 // LeftOpen says what a member still owes, or can still pay, in spite of an order that closes the account, lowers its
 // limit or caps a device. No order reaches a device until it syncs, so this is as true after the order as before.
+// It also says whether a sale that is made good may lose its money again.
 func LeftOpen(ctx context.Context, reader client.Reader, roster *protocol.Roster, action protocol.Action) (warnings []protocol.Sentence, _ error) {
+	if action.Kind.MakesGood() && roster.Committee().Rules < 4 {
+		return unprovedClaim(ctx, reader, action)
+	}
 	if kind := action.Kind; action.Account == protocol.Reserve || kind != protocol.CloseAccount && kind != protocol.SetLimit && kind != protocol.CapDevice {
 		return nil, nil
 	}

@@ -39,6 +39,9 @@ func (p *row) walk(c *codec.Codec) {
 		codec.Number(c, &p.part.Checksum)
 		c.Flag(&p.packed)
 	}
+	if p.More != "" || c.Reading() && len(c.Buffer()) > 0 { // Few rows have it, and none from before version 4.
+		codec.Blob(c, &p.More)
+	}
 }
 
 func (p *row) appendTo(b []byte) []byte {

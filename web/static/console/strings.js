@@ -233,7 +233,7 @@ const words = {
     ref: "Reference",
     reviewPay: "Review the payment",
     makeGood: "Make a payee good",
-    aboutMakeGood: "For a payment from a barred device, or one that waits. Read it off the payee's own till: the committee cannot check the amount. Give the till's receipt number as the payment's. If it is confirmed after all, the money comes back. A second sale to one payee under the same number takes an ordinary payment.",
+    aboutMakeGood: "For a payment from a barred device, or one that waits. Read it off the payee's own till: the committee cannot check the amount. Paste all of the till's receipt number as the payment's. If it is confirmed after all, the money comes back. A second sale to one payee under the same number takes an ordinary payment.",
     unpaid: "Amount not paid",
     spend: "Payment's number",
     chargePayer: "Payer to charge (leave it empty if the cooperative pays)",

@@ -163,6 +163,7 @@ export default {
     seePayment: "See your history",
     earlier: (amount) => `Your account has already paid ${amount} of this request.`,
     rest: (amount) => `This is a part. Show them its receipt, and pay the other ${amount} from the new code that they then show you, not the old one.`,
+    charged: (amount) => `The stewards have paid this seller ${amount} from your account, perhaps for this bill. Ask the seller what is due before you pay.`,
     inParts: (most) => `At most ${most} is left to pay. If another device has paid a part, show them its receipt first and scan their new code.`,
     confirm: (amount) => `Pay ${amount}`,
     beingPaid: "Nothing was paid here. Another of your devices may be paying this request. Open the wallet on that device with signal, and see whether it has paid.",

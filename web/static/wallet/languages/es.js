@@ -163,6 +163,7 @@ export default {
     seePayment: "Ver tu historial",
     earlier: (amount) => `Tu cuenta ya ha pagado ${amount} de este cobro.`,
     rest: (amount) => `Esto es una parte. Muestra su recibo, y paga los otros ${amount} con el código nuevo que te enseñen, no con el anterior.`,
+    charged: (amount) => `Los gestores han pagado ${amount} de tu cuenta a este vendedor, quizá por esta factura. Pregúntale cuánto debes antes de pagar.`,
     inParts: (most) => `Quedan por pagar ${most} como mucho. Si otro dispositivo ha pagado una parte, muestra primero su recibo y escanea el código nuevo.`,
     confirm: (amount) => `Pagar ${amount}`,
     beingPaid: "Aquí no se ha pagado nada. Puede que otro de tus dispositivos esté pagando este cobro. Abre la cartera en ese dispositivo con señal y mira si lo ha pagado.",

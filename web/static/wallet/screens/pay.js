@@ -74,6 +74,7 @@ function details(draft) {
   const fields = [
     draft.account ? payee(draft) : field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric", value: entered.account }),
     !draft.name && !attestedName(draft.account) && expectedName(entered.expected),
+    draft.charged > 0 && notice("warn", t.pay.charged(money(draft.charged))),
     draft.most > 0 && notice("info", (draft.reference ? t.pay.inParts : t.pay.ownCount)(money(draft.most))),
     amountField(t.amount, { required: true, autofocus: true, value: entered.amount, hint: t.pay.available(money(state.remaining)) }),
     !draft.reference && !draft.most && noteField({ till: draft.till }, { value: entered.note }),
@@ -119,6 +120,7 @@ function confirm(draft, signal) {
       draft.unheard && notice("warn", t.bills.unheard(dated(draft.made))),
       draft.anyway && h("div", { role: "alert" }, notice("warn", t.pay.beingPaid)),
       draft.repeats && repeatQuestion(draft),
+      draft.charged > 0 && notice("warn", t.pay.charged(money(draft.charged))),
       draft.earlier > 0 && notice("info", t.pay.earlier(money(draft.earlier))),
       draft.most > draft.amount && notice("info", draft.reference ? t.pay.rest(money(draft.most - draft.amount)) : t.pay.ownCount(money(draft.most))),
       choice,
