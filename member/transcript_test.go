@@ -211,7 +211,16 @@ func (w *world) audit(p *phone) {
 		var arriving protocol.Amount
 		bills := map[string]bool{}
 		all, _ := t.List(sales.Query{Limit: math.MaxInt})
+		madeGood := map[string]string{} // such a line is a part of its sale's bill
 		for _, p := range all {
+			if p.Reason == protocol.Code(protocol.MovedByMakingGood) {
+				madeGood[p.ID] = p.Request
+			}
+		}
+		for _, p := range all {
+			if p.Kind == protocol.MovedByMakingGood {
+				p.Request = madeGood[p.Note]
+			}
 			if p.Incoming && p.Other != t.Account && p.Status == sales.Saved {
 				arriving += p.Amount
 			}

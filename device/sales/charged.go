@@ -18,10 +18,14 @@ type charges struct {
 	known bool
 }
 
-func isCharge(s *Sale) bool { return s.Kind == protocol.MovedByMakingGood && s.From != protocol.Reserve }
+func isCharge(s *Sale) bool {
+	return s.Kind == protocol.MovedByMakingGood && s.From != protocol.Reserve
+}
 
 // heardCharges are those that were read before paying a bill. They are kept apart, since the next sync will add their rows.
-func heardCharges(to protocol.AccountID) []byte { return fmt.Appendf([]byte{theMemos}, "charge %d ", to) }
+func heardCharges(to protocol.AccountID) []byte {
+	return fmt.Appendf([]byte{theMemos}, "charge %d ", to)
+}
 
 func (t *Table) hearCharge(line *Sale) {
 	t.write(line.appendTo(append(heardCharges(line.To), line.Ref...)), line.walk)

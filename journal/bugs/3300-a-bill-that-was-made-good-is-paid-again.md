@@ -1,4 +1,4 @@
-Status: fixed
+Status: fixed under version 4
 
 Found by: a review, with a transcript and then the real programs, under versions 3 and 4 of the rules.
 

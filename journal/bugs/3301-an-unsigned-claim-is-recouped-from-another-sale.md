@@ -1,4 +1,4 @@
-Status: fixed
+Status: fixed under version 4
 
 Found by: a review of the fix of [2801](2801-another-sale-behind-a-gap-is-recouped.md), with a transcript.
 
