@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,8 @@ func TestDuesPayForALeaversDebtAndForACheatedPayee(t *testing.T) {
 	w.says(w.text("cooperative make-good STEWARD %s 3.00 %s --json", victim, spend), `"repeated":true`)
 	w.refused("not_owed", "cooperative make-good STEWARD %s 2.00 %s", victim, spend)
 
+	w.says(w.refused("not_owed", "cooperative make-good STEWARD --from %s %s 3.00 %s", ada, victim, spend).Message, "without the payer's signature")
+	spend = regexp.MustCompile(spend + `:\w+`).FindString(w.text("payments --device stall"))
 	w.refused("not_owed", "cooperative make-good STEWARD --from %s %s 3.00 %s", ada, victim, spend)
 	w.refused("unknown_device", "cooperative make-good STEWARD --from %s %s 3.00 %s", shop, victim, spend)
 

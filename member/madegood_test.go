@@ -210,6 +210,16 @@ func TestABillThatWasMadeGoodFromItsPayerIsNotPaidAgain(t *testing.T) {
 	}
 }
 
+func TestABarredPayerIsChargedOnlyByAnOrderThatNamesItsBill(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open shop 0.00 till", "open ben 0.00", "open ana 20.00 phone", "open boss 200.00 office", "till bills 10.00 named a as q", "phone copied as twin",
+		"twin pays q as r", "till takes r", "phone pays ben 1.00", "phone syncs", "till syncs", "add new to ana replacing phone", "office pays ana 50.00", "office syncs")
+	sale := w.receipts["r"].Payment
+	charge := protocol.Action{Kind: protocol.ChargePayer, Account: w.accounts["ana"], To: w.accounts["shop"], Amount: 10_00, Spend: sale.ID(), Sale: sale.Entry.ShortHash(), Displaced: true}
+	require.Equal(t, protocol.NotOwed, w.live.Try(charge).Code)
+	require.Equal(t, "already_paid", w.plays("make-good r from ana off till", "new syncs", "new pays q"))
+}
+
 func TestOnlyTheRestOfABillThatWasPartlyMadeGoodIsPaid(t *testing.T) {
 	w := waitsBehindAGap(t)
 	require.Equal(t, "already_paid", w.plays("make-good r 4.00 from ana off till", "new syncs", "new pays q 6.01"))
@@ -249,7 +259,7 @@ func TestUnderVersionThreeABillThatMayHaveBeenMadeGoodIsNotPaidUnasked(t *testin
 func TestASaleThatIsMadeGoodByItsNumberAloneIsNotTakenForItsConfirmedRival(t *testing.T) {
 	for tills, seller := range map[string]string{"till": "till", "till second": "second"} {
 		w := newWorld(t)
-		w.plays("open shop 0.00 "+tills, "open ana 20.00 phone", "open boss 200.00 office", "office pays ana 50.00", "office syncs",
+		w.plays("rules 3", "open shop 0.00 "+tills, "open ana 20.00 phone", "open boss 200.00 office", "office pays ana 50.00", "office syncs",
 			"till listens", "till bills 10.00 named a as q", seller+" requests 7.00 as q2", "phone copied as twin", "phone pays q as r", "twin pays q2 as r2",
 			"till takes r", "phone syncs", "till syncs", seller+" takes r2", seller+" syncs", seller+" syncs", "till tells",
 			"add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r2 from ana", "till syncs")

@@ -119,7 +119,7 @@ func (t *Table) ownAudience() protocol.Audience {
 // Claim returns the receipt number, which the stewards need to make the payment good.
 func (r Received) Claim() string { return protocol.ClaimName(r.SpendID, r.sale, r.proof) }
 
-// proved adds the payer's signature to the Claim of an unpaid receipt. From version 4 the ledger needs that, unless the device is barred.
+// proved adds the payer's signature to the Claim of an unpaid receipt. From version 4, most orders need that.
 func (t *Table) proved(r Received, s *Sale) Received {
 	if r.Progress != Confirmed && t.Roster.Committee().Rules >= 4 {
 		_, own := unpackHandIns(t.handIn(s.Key).packed)

@@ -134,6 +134,8 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.NotOwed}
 	case proved && !a.Proves(l.id, d.key):
 		return protocol.Result{Code: protocol.NotOwed}
+	case l.Rules() >= 4 && !proved && from != protocol.Reserve: // the payer's devices could not tell which bill is paid
+		return protocol.Result{Code: protocol.NotOwed}
 	case l.Rules() >= 4 && !proved && !passed && (d.barredAt == 0 || a.Sale == protocol.ShortHash{}): // recoup could not tell its sale from another
 		return protocol.Result{Code: protocol.NotOwed}
 	case a.Amount > funds:

@@ -9,10 +9,10 @@ The till showed an excess of 17.00. The payer got no notice `overpaid`.
 
 **Cause.** A device finds a bill's payments by their reference. The line that made a sale good had only the spend's number and a short hash, and the ledger had never seen the entry.
 
-**Fix.** From version 4, the proof in a receipt number and its order has the whole entry, so the ledger knows that the reference is the one that the payer signed. The line has it as field 11.
+**Fix.** From version 4, the proof in a receipt number and its order has the whole entry, so the ledger knows that the reference is the one that the payer signed. The line has it as field 11, and the payer is charged only by an order with a proof.
 The payer's devices count that line as a part of the bill, unless they have the spend itself, and they look for it when they ask the committee before paying.
 
-A line with no reference comes from version 3, or from a barred device's short number. A device that has the spend takes the reference from that. Any other doubts each of that payee's bills that is older than the line:
+A line with no reference comes from an earlier version. A device that has the spend takes the reference from that. Any other doubts each of that payee's bills that is older than the line:
 a member must say how much to pay, and an unattended program is refused. That needs no new rule.
 
 **Options that were weighed, and not built.**
@@ -24,8 +24,8 @@ a member must say how much to pay, and an unattended program is refused. That ne
 | Have the order state the reference, unchecked. | A payee could name another bill, and be paid again for this one. |
 | Under version 3, have the device guess the entry's time until the hash matches. | That is 86,400 hashes for each day of the bill's age, and it misses a part payment or a wrong clock. |
 
-**What remains.** With no reference there is no notice `overpaid`, and a member who types the amount in spite of the warning pays again. A request with no amount, or with another program's reference, gets no warning.
+**What remains.** After an order from before version 4 there is no notice `overpaid`, and a member who types the amount in spite of the warning pays again. A request with no amount, or with another program's reference, gets no warning.
 A device that has neither synced nor signal can still pay, which is [419](419-two-devices-pay-one-bill.md).
 
-**Tests.** In `member`: `TestABillThatWasMadeGoodFromItsPayerIsNotPaidAgain`, `TestOnlyTheRestOfABillThatWasPartlyMadeGoodIsPaid`, `TestAPayerIsToldIfTheStewardsMakeGoodABillThatItHasPaidAgain` and `TestUnderVersionThreeABillThatMayHaveBeenMadeGoodIsNotPaidUnasked`.
+**Tests.** In `member`: `TestABillThatWasMadeGoodFromItsPayerIsNotPaidAgain`, `TestABarredPayerIsChargedOnlyByAnOrderThatNamesItsBill`, `TestOnlyTheRestOfABillThatWasPartlyMadeGoodIsPaid`, `TestAPayerIsToldIfTheStewardsMakeGoodABillThatItHasPaidAgain` and `TestUnderVersionThreeABillThatMayHaveBeenMadeGoodIsNotPaidUnasked`.
 In `e2e`: `TestABillThatIsMadeGoodFromItsPayerIsNotPaidByAnotherDevice`.

@@ -9,7 +9,7 @@ The ledger took the first 10.00 back, so the shop had the money of one sale.
 
 **Cause.** With no signature, the ledger cannot tell a true hash from one that the payee has made up to be paid twice.
 
-**Fix.** Version 4 refuses an order that it could later recoup from another sale. So an order needs the signature, unless the device is barred and the order names the sale or its number has been passed.
+**Fix.** Version 4 refuses an order that it could later recoup from another sale. So an order needs the signature, unless the cooperative pays, the device is barred, and the order names the sale or its number has been passed.
 A till now puts the signature in the number of every unpaid receipt, from the hand-in that it has always kept, so a receipt from an earlier release has it too. The refusal says so, and names `cooperative pay` for a receipt that no device has any more.
 
 **Options that were weighed, and not built.**
@@ -18,7 +18,7 @@ A till now puts the signature in the number of every unpaid receipt, from the ha
 |---|---|
 | Take the order, and recoup only from a spend with its hash. | A made-up hash then pays twice, at an honest member's cost. This was tried for 2801. |
 | Ask for the signature only behind a gap. | The ledger has only the heads of waiting spends, so it cannot tell whether the one that waits is the sale in the order. |
-| Ask for it for a barred device too. | The hashes are compared there already, and a short number can be read out. |
+| Ask for it when the cooperative pays for a barred device too. | The hashes are compared there already, and a short number can be read out. |
 | Under version 3, have the tools refuse the order. | Every honest payee whose receipt waits would go unpaid until version 4, to prevent a loss that needs a copied device, is told to the seller and can be mended. They warn instead. |
 
 **Cost.** Every unpaid receipt's number has over 200 characters. A script that gives `DEVICE:SEQ` for a spend that waits must give the whole number.

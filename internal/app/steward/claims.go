@@ -24,8 +24,8 @@ func CheckClaim(ctx context.Context, reader client.Reader, action *protocol.Acti
 		return protocol.Errorf(protocol.NotOwed, "device %d is barred, and another of its sales may yet be confirmed as %d:%d; "+
 			"give the whole receipt number, which the payee's till shows with the payment", spend.Device, spend.Device, spend.Seq)
 	}
-	if spend.Barred == protocol.OK && !spend.Confirmed && action.Proof == nil && reader.Rules() >= 4 {
-		return protocol.Errorf(protocol.NotOwed, "without the payer's signature, another sale numbered %d:%d could take this money back; "+
+	if (spend.Barred == protocol.OK && !spend.Confirmed || action.Kind == protocol.ChargePayer) && action.Proof == nil && reader.Rules() >= 4 {
+		return protocol.Errorf(protocol.NotOwed, "without the payer's signature, the committee cannot tell which sale %d:%d is; "+
 			"have the payee update and sync the device that has the receipt, and paste the whole receipt number that it then shows, which is very long; "+
 			"if no device has the receipt any more, make an ordinary payment from the cooperative for it", spend.Device, spend.Seq)
 	}
