@@ -28,4 +28,4 @@ a member must say how much to pay, and an unattended program is refused. That ne
 A device that has neither synced nor signal can still pay, which is [419](419-two-devices-pay-one-bill.md).
 
 **Tests.** In `member`: `TestABillThatWasMadeGoodFromItsPayerIsNotPaidAgain`, `TestABarredPayerIsChargedOnlyByAnOrderThatNamesItsBill`, `TestOnlyTheRestOfABillThatWasPartlyMadeGoodIsPaid`, `TestAPayerIsToldIfTheStewardsMakeGoodABillThatItHasPaidAgain` and `TestUnderVersionThreeABillThatMayHaveBeenMadeGoodIsNotPaidUnasked`.
-In `e2e`: `TestABillThatIsMadeGoodFromItsPayerIsNotPaidByAnotherDevice`.
+In `e2e`: `TestABillThatIsMadeGoodFromItsPayerIsNotPaidByAnotherDevice`. In the wallet: `TestAMemberSeesThatTheStewardsMayHavePaidARequestBeforePayingIt`.

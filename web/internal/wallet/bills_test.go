@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
@@ -96,5 +97,24 @@ func TestAWalletOnASlowLinkStillPaysALinkOnce(t *testing.T) {
 		require.Equal(t, paid.Seq, fixture.Must(ada.device.Status()).Confirmed)
 		require.Equal(t, protocol.Amount(9_00), spare.scan(link).Earlier)
 		time.Sleep(time.Minute) // for the calls that lost a race
+	})
+}
+
+func TestAMemberSeesThatTheStewardsMayHavePaidARequestBeforePayingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := town{ledgertest.Found(ledgertest.Options{Rules: 3}), t} // whose lines name no bill
+		ada, spare := n.household()
+		shop := n.member()
+		request := shop.ask("9")
+		draft, lost := spare.scan(request), ada.device.Identity()
+		n.Order(protocol.Action{Kind: protocol.SetLimit, Account: lost.Account, Amount: 5000_00})
+		n.Order(protocol.Action{Kind: protocol.ReportLost, Account: lost.Account, Device: lost.Device})
+		n.Order(protocol.Action{Kind: protocol.ChargePayer, Account: lost.Account, To: draft.Account, Amount: 9_00, Spend: protocol.SpendID{Device: lost.Device, Seq: 1}})
+
+		require.Equal(t, AskAgain, protocol.CodeOf(errOf(spare.Pay(t.Context(), draft))))
+		draft = spare.scan(request)
+		require.Equal(t, []protocol.Amount{9_00, 0}, []protocol.Amount{draft.Charged, draft.Amount})
+		draft.Amount = 9_00
+		fixture.Must(spare.Pay(t.Context(), draft))
 	})
 }
