@@ -636,3 +636,6 @@ The simulation's operators take one more step, when the drafter [asks for it](bu
 
 `make check-outside` ran on 22df4022 with seed 4100271, two parts at a time on a crowded machine. Every part held, and so did the upgrades from 1.0.0, 2.0.0 and 3.0.0. 141 showed, as expected.
 Every doctoring that applied was caught. The fix of [bug 3232](bugs/3232-one-payment-counts-for-twin-orders.md) came after that build.
+
+On c4293c5a, with seed 4100977, `business`, `orders`, `losses`, `tills` and the upgrade from 3.0.0 held. The upgrade's first try did not start, since the old release had not been built. The other parts were not run on that commit.
+No outside check covers pledges yet.

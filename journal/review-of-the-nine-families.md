@@ -32,7 +32,7 @@ It read each change, and ran only the transcripts and the test of a backlog.
 
 ## The first reviewer's late report
 
-It also found [3234](bugs/3234-a-rivals-money-told-as-a-paid-bill.md), whose fix came after the outside checks and has had no second reader. It left two leads.
+It also found [3234](bugs/3234-a-rivals-money-told-as-a-paid-bill.md), whose fix came after the outside checks. A second reader accepted it, and another accepted the change to `web/window_test.go`. It left two leads.
 
 - If 4.00 of a sale of 10.00 is made good and refunded, the bill opens. When the receipt is confirmed after all, so is the bill, with 6.00 held. That follows the rule that a payment of the whole bill pays it until all of it is refunded, but a seller may not expect it.
 - By reading only: a device that pledges, pays a part and loses signal may make another device's payment of the rest fail with `pledged`.
