@@ -1,7 +1,7 @@
 #!/bin/sh
 # Runs one of the workloads that judge a design for settling receipts, on the programs in bin/, and prints its figures.
 #
-#   bench/settling.sh burst|faults|federation|shop|whole [more of the lab's flags]
+#   bench/settling.sh burst|faults|federation|shop|whole|whole-faults [more of the lab's flags]
 set -u
 name=$1
 shift
@@ -13,6 +13,7 @@ burst) set -- reconnect.json --scale 0.1 --time-scale 0.1 "$@" ;;
 faults) set -- reconnect.json --scale 0.1 --time-scale 0.1 --fault "$dead" --fault "$liar" "$@" ;;
 federation) set -- federation.json --scale 0.1 --time-scale 0.1 --fault "$dead" --fault "$liar" "$@" ;;
 shop) set -- busy-shop.json "$@" ;;
+whole-faults) set -- reconnect.json --fault "$dead" --fault "$liar" "$@" ;;
 whole) set -- reconnect.json "$@" ;;
 esac
 workload=$1

@@ -13,10 +13,10 @@ const (
 	// comeBackAfter is how long, on average, a device waits to ask again about receipts that it has handed in.
 	comeBackAfter = 15 * time.Second
 	// A node's time is kept within bounds, so that a liar can neither keep a device away nor send a crowd at the others.
-	// The upper one begins at firstLongestAway, and grows with what the device has seen of a crowd for itself: it doubles
-	// with each visit at which the device is put off, and gains awayPerWait times as long as this visit has taken.
-	leastAway, firstLongestAway, LongestRushWait = time.Second, 6 * time.Second, 48 * time.Second
-	awayPerWait                                  = 12
+	// The upper one is firstLongestAway, and doubles after each of the first two visits at which the device is put off. A slow
+	// refill shows the device a crowd, since no liar can hold that up for long, so the bound gains awayPerWait times the wait.
+	leastAway, firstLongestAway, LongestRushWait = time.Second, 8 * time.Second, 48 * time.Second
+	awayPerWait                                  = 10
 )
 
 // An Appointment is a device's plan to come back for its receipts. Give it to Await, and then to the next Exchange. Any client will do for either.
@@ -35,7 +35,7 @@ type Appointment struct {
 func (a *Appointment) PutOff() bool { return a != nil && a.putOffs > 0 }
 
 // appoint plans the next visit.
-func (c *Client) appoint(x *exchange, took time.Duration) (*Appointment, time.Duration) {
+func (c *Client) appoint(x *exchange) (*Appointment, time.Duration) {
 	if x.Waiting == 0 {
 		return nil, 0
 	}
@@ -44,7 +44,7 @@ func (c *Client) appoint(x *exchange, took time.Duration) (*Appointment, time.Du
 		if a.deniers = x.deniers; x.plan.Keeps != nil {
 			a.putOffs = x.plan.Keeps.putOffs
 		}
-		longest := min(firstLongestAway<<min(a.putOffs, 8)+awayPerWait*took, LongestRushWait)
+		longest := min(firstLongestAway<<min(a.putOffs, 2)+awayPerWait*x.waited, LongestRushWait)
 		if a.putOffs++; x.room.ComeBack > longest {
 			wait = c.between(longest*3/4, longest)
 		} else {

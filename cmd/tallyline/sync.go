@@ -41,7 +41,7 @@ func syncCommand() *cobra.Command {
 		want, err = device.ParseWant(text)
 		return err
 	})
-	// --hand-in saves a second visit, of up to half a minute later, when the nodes are short of room. It is off since a crowd that
+	// --hand-in saves a second visit when the nodes are short of room. It is off since a crowd that
 	// stays in line slows everybody's refills (journal/one-visit.md). Use it if signal will be brief.
 	handIn := cmd.Flags().Bool("hand-in", false, "hand in the kept receipts now, even if that means waiting for the nodes to have room")
 	wait := cmd.Flags().Bool("wait", false, "if the nodes have no room for the kept receipts, come back until they have")
