@@ -1,7 +1,6 @@
 package device
 
 import (
-
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )

@@ -23,6 +23,7 @@ func (h *history) play() {
 	h.quotas()
 	h.payments(shop)
 	h.stretches(shop)
+	h.relays(shop)
 	h.cheats(shop)
 	h.lateSpends(shop)
 	h.releasedGrants()
@@ -166,6 +167,26 @@ func (h *history) stretches(shop p.AccountID) {
 	for _, handIn := range r.HandIns() {
 		h.expect(p.OK, p.Command{HandIn: handIn}.Encode(h.coop.Ledger))
 	}
+}
+
+// relays has two payees' receipts overlap, and their payer's sync bring the rest. A relay then convicts a copy of that payer.
+func (h *history) relays(shop p.AccountID) {
+	d := h.open(100_00, 1).phones[0]
+	d.sync(p.OK, 50_00)
+	d.pay(shop, 1_00, 12)
+	twin := d.backup()
+	d.pay(shop, 1_00, 18)
+	verifier := fixture.Must(verifiersOf(h.Nodes[0].Home, h.coop.Roster)(h.coop.Epoch()))
+	after := func(tip uint64, raw []byte) []byte {
+		return verifier.After(fixture.Must(verifier.Verify(raw)), tip, d.Head(tip)).Raw
+	}
+	relay := after(0, d.HandIn(0, 15))
+	h.expect(p.OK, relay)
+	h.expect(p.OK, after(10, d.HandIn(0, 20)))
+	sync := p.Sync{Segment: d.Segment(1, 30), Request: p.Request{Number: 2, Demand: p.Demand{Want: 50_00}}, Packed: true, From: 1}
+	h.expect(p.OK, after(20, sync.Sign(h.coop.Ledger, d.Key, d.Head(30))))
+	twin.pay(shop, 2_00, 1)
+	h.expect(p.Forked, p.Command{Accusation: &p.Accusation{A: relay, B: twin.HandIn(0, 13)}}.Encode(h.coop.Ledger))
 }
 
 func (h *history) cheats(shop p.AccountID) {

@@ -156,7 +156,7 @@ func TestFrozenArchiveAndStoryHaveEveryKindOfCommandOrderEntryAndPosting(t *test
 	for _, spec := range protocol.ActionSpecs {
 		has["order "+string(spec.Kind)] = false
 	}
-	has["handover"], has["rush"], has["stretch"] = false, false, false
+	has["handover"], has["rush"], has["stretch"], has["cut sync"] = false, false, false, false
 	has["Entry.Extension"] = true // No version has one.
 
 	w.noteKinds(has, w.thaw(version1))
@@ -194,6 +194,7 @@ func (w *world) noteKinds(has map[string]bool, node *home.Home) {
 			has["stretch"] = has["stretch"] || c.HandIn != nil && c.HandIn.IsStretch() && a.Results[i].Code == protocol.OK
 			if c.Sync != nil {
 				noteFields(has, c.Sync.Request)
+				has["cut sync"] = has["cut sync"] || c.Sync.IsCut()
 			}
 			if c.Order != nil && a.Results[i].Code == protocol.OK {
 				noteFields(has, c.Order.Action)

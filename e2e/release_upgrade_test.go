@@ -172,7 +172,7 @@ func (r *released) waitAtEachNode() {
 	for _, node := range r.Roster.Committee().Nodes {
 		r.eventually("a turn at "+node.Name, func() bool {
 			q := protocol.Query{Kind: protocol.QueryUpdate, Account: key.Account, Node: node.Key, Time: protocol.TimeOf(time.Now())}
-			advice, err := transport.Wait(r.Context(), node, client.Wait{Plain: true, For: time.Second, Query: protocol.SignQuery(r.Roster.Ledger, key.Private(), q)})
+			advice, err := transport.Wait(r.Context(), node, client.Wait{For: time.Second, Query: protocol.SignQuery(r.Roster.Ledger, key.Private(), q)})
 			return err == nil && advice.Word == client.ReadNow
 		})
 	}

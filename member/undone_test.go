@@ -118,7 +118,8 @@ func TestADeviceThatKeepsAnAppointmentFromARushAfterALossKeepsItsWitness(t *test
 		fixture.Must(w.client().Sync(t.Context(), w.phones[name].Device, 0))
 	}
 	d := w.phones["tablet"].Device
-	appointment := fixture.Must(w.client().Exchange(t.Context(), d, client.Plan{Why: client.ForNews, Lines: 1})).Appointment
+	full := client.New(w.live.Founding, clienttest.Nodes{Committee: w.live, Fault: clienttest.Fault{Room: new(client.Room)}}, client.Options{Patience: time.Hour})
+	appointment := fixture.Must(full.Exchange(t.Context(), d, client.Plan{Why: client.ForNews, Lines: 1})).Appointment
 	require.True(t, appointment.PutOff())
 	seen := w.live.Height()
 	for w.goOnFromBackup(); w.live.Height() <= seen; {

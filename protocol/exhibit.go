@@ -4,7 +4,7 @@ import "slices"
 
 // An Exhibit is what one command of a Proof says, in the device's own signature.
 type Exhibit struct {
-	// Receipt says that it is a receipt, whose earlier entries only nodes can read.
+	// Receipt says that it is a receipt, whose earlier entries only nodes can read, or the relay of one.
 	Receipt bool    `json:"receipt"`
 	First   uint64  `json:"first"` // the sequence number of Entries[0]
 	Entries []Entry `json:"entries"`
@@ -45,7 +45,7 @@ func exhibitOf(v *Verified) Exhibit {
 	} else if v.HandIn != nil {
 		return Exhibit{Receipt: true, First: v.HandIn.Seq, Entries: []Entry{v.HandIn.Entry}}
 	}
-	x := Exhibit{First: v.Segment.Last() + 1 - uint64(v.Segment.Count), Entries: []Entry{}}
+	x := Exhibit{Receipt: v.Relay != nil, First: v.Segment.Last() + 1 - uint64(v.Segment.Count), Entries: []Entry{}}
 	for _, e := range v.Segment.All() {
 		x.Entries = append(x.Entries, e)
 	}

@@ -154,4 +154,10 @@ func TestTheLongestEntriesFitATailAndAnAccusation(t *testing.T) {
 	}
 	payment := fixture.Must(SignPayment(coop.Roster, log.Key, log.Segment(5, 4+MaxTailEntries), longest, 4, 1))
 	fixture.Must(DecodeCommand(coop.Ledger, Command{HandIn: payment}.Encode(coop.Ledger)))
+
+	payment = fixture.Must(SignPayment(version4.Roster, log.Key, log.Segment(5, 4+MaxTailEntries), longest, 4, 1))
+	stretch := fixture.Must(payment.SignStretch(version4.Roster, log.Key, log.Segment(5, 4+StretchEntries)))
+	for _, payment.Sealed = range [][]byte{payment.Sealed, stretch.Sealed} {
+		fixture.Must(DecodeCommand(version4.Ledger, Command{HandIn: payment}.Encode(version4.Ledger)))
+	}
 }

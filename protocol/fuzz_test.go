@@ -40,16 +40,18 @@ func roundTrip[T interface{ Encode() []byte }](decode func([]byte) (T, error), u
 func FuzzCommand(f *testing.F) {
 	honest := goldenVectors(f)["sync"]
 	fuzz(f, func(b []byte) []byte {
-		alone, _ := version2().Verify(b)
-		if batch := version2().VerifyAll([][]byte{honest, b}); batch[0] == nil || (batch[1] == nil) != (alone == nil) {
-			panic("a command gets another verdict in a batch")
+		for _, verifier := range []Verifier{version2(), version4.Verifier} {
+			alone, _ := verifier.Verify(b)
+			if batch := verifier.VerifyAll([][]byte{honest, b}); batch[0] == nil || (batch[1] == nil) != (alone == nil) {
+				panic("a command gets another verdict in a batch")
+			}
 		}
 		m, err := DecodeCommand(coop.Ledger, b)
 		if err != nil {
 			return nil
 		}
 		return m.Encode(coop.Ledger)
-	}, "sync", "hand_in", "order", "accusation", "recall", "later_sync", "packed_sync")
+	}, "sync", "hand_in", "order", "accusation", "recall", "later_sync", "packed_sync", "cuttable_sync", "cut_sync", "relay", "signed_hand_in")
 }
 
 func FuzzCertificate(f *testing.F) {

@@ -117,6 +117,8 @@ func vectors(t testing.TB) map[string][]byte {
 	block := &Block{Height: 1, Time: fixture.Founded, Results: Hash{4}, Commands: [][]byte{sync}}
 	outcome, head := block.Outcome(coop.Ledger, coop.Ledger), log.Head(4)
 	outcomeHash := outcome.Hash(coop.Ledger)
+	relayed := relayedLog()
+	cuttable := cuttableSync(relayed, Request{})
 	return map[string][]byte{
 		"name_card": sampleNameCard("Ada Thorne", 0, 3, 6),
 		"ledger_id": coop.Ledger[:], "head": head[:], "sync": sync,
@@ -132,7 +134,8 @@ func vectors(t testing.TB) map[string][]byte {
 		"later_sync":         laterLog(required).Sync(1, 5, Request{}),
 		"typed_sync":         typedLog().Sync(1, 4, Request{}),
 		"packed_sync":        shapesLog().PackedSync(1, 10, Request{}),
-		"framed_text":        []byte(framed), "frame_0": []byte(fountain.Frame(0)), "frame_9": []byte(fountain.Frame(9)),
+		"cuttable_sync":      cuttable, "cut_sync": after(relayed, 9, cuttable).Raw, "relay": after(relayed, 9, relayed.HandIn(0, 12)).Raw,
+		"framed_text": []byte(framed), "frame_0": []byte(fountain.Frame(0)), "frame_9": []byte(fountain.Frame(9)),
 		"block": block.Encode(), "outcome_hash": outcomeHash[:],
 		"query": SignQuery(coop.Ledger, log.Key, q), "answer": answer,
 		"statement_query": SignQuery(coop.Ledger, log.Key, statementQuery), "statement": statement,
@@ -160,6 +163,7 @@ func TestFormatsMatchTheGoldenVectors(t *testing.T) {
 		receipt := Receipt{Grant: *confirm(grantOf(log, 3, 500), firstOutcome, 6), Payment: *log.Payment(3, 4)}
 		now.Hex["receipt"], now.Hex["hand_in"] = hex.EncodeToString(receipt.Encode()), hex.EncodeToString(log.HandIn(0, 4))
 		now.Hex["typed_hand_in"] = hex.EncodeToString(typedLog().HandIn(0, 4))
+		now.Hex["signed_hand_in"] = hex.EncodeToString(relayedLog().HandIn(0, 12))
 		text, _ := json.MarshalIndent(now, "", "  ")
 		if err := os.WriteFile(vectorsFile, append(text, '\n'), 0o644); err != nil {
 			t.Fatal(err)
@@ -178,6 +182,9 @@ func TestFormatsMatchTheGoldenVectors(t *testing.T) {
 	}
 	if v, err := coop.Verifier.Verify(want["typed_hand_in"]); err != nil || v.Head != typedLog().Head(4) {
 		t.Errorf("the hand-in whose tail shares a time no longer opens: %v", err)
+	}
+	if relay := after(relayedLog(), 9, want["signed_hand_in"]); relay == nil || !slices.Equal(relay.Raw, want["relay"]) {
+		t.Error("the hand-in whose tail is signed no longer gives its relay")
 	}
 	receipt, err := DecodeReceipt(want["receipt"])
 	if err == nil {

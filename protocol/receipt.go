@@ -125,7 +125,7 @@ func (vr Verifier) unseal(p *Payment) (plain []byte, k TailKey) {
 
 // segment returns an unsealed tail with the spend added, or nil if it is rubbish, and any signature that was sealed with it.
 func (p *Payment) segment(plain []byte, rules int) (*Segment, *Signature) {
-	s, signature, err := readTail(plain, rules)
+	s, signature, err := p.readTail(plain, rules)
 	switch {
 	case err != nil || s.Device != p.Device:
 		return nil, nil

@@ -164,7 +164,7 @@ func (n Nodes) read(ctx context.Context, node protocol.Node, q *protocol.Query) 
 	}
 	for _, command := range taken {
 		if !n.Idle {
-			_, _ = n.Committee.Submit(command)
+			n.Committee.HandIn(command)
 		}
 	}
 	view, err := n.Committee.View(q)

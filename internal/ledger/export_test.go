@@ -46,3 +46,6 @@ func (l *Ledger) KeepBalances(n uint64) {
 func (l *Ledger) LowerCeilings(accounts protocol.AccountID, devices protocol.DeviceID) {
 	l.ceilings = ceilings{accounts, devices}
 }
+
+// BudgetUsed is what a device has used for its syncs, and for its hand-ins.
+func (l *Ledger) BudgetUsed(id protocol.DeviceID) [2]uint32 { return l.devices.at(id).budget.used }

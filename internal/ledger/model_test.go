@@ -21,7 +21,7 @@ import (
 // The model tries every order of events, within a budget, on the real ledger and
 // real devices of one account. Any command ever sent may arrive at any time, any
 // number of times, or never. Its reply may arrive at once, never, or late and
-// repeatedly. Every clock runs by itself, which covers all the ways to be wrong.
+// repeatedly. A node may cut or relay it at any entry. Every clock runs by itself, which covers all the ways to be wrong.
 //
 // Ledgers and devices are values here: each distinct one is kept once, and each
 // step from it is computed once. A scene is then a few pointers.
@@ -51,6 +51,9 @@ func TestLong_NoOrderOfEventsBreaksAPromise(t *testing.T) {
 			t.Logf("%d scenes, of %d ledgers and %d devices", len(m.seen), len(m.ledgers), len(m.handsets))
 			if c.budget.lifetimes == 2 && !m.sawAdvance {
 				t.Error("no scene had an advance")
+			}
+			if !m.sawCut {
+				t.Error("no sync was cut")
 			}
 		})
 	}
@@ -101,11 +104,13 @@ type model struct {
 	handsets  map[string]*handset
 	standings map[p.Standing]*p.Standing
 	commands  map[string]*p.Verified
+	forms     map[*p.Verified][]*p.Verified
 
 	seen       map[scene]step
 	queue      []scene
 	broken     map[string]string
 	sawAdvance bool
+	sawCut     bool
 }
 
 func newModel(t *testing.T, devices int, b budget) *model {
@@ -115,7 +120,7 @@ func newModel(t *testing.T, devices int, b budget) *model {
 	m := &model{
 		T: t, devices: devices, payer: ada.id, shop: shop.id,
 		ledgers: map[string]*snapshot{}, handsets: map[string]*handset{}, standings: map[p.Standing]*p.Standing{},
-		commands: map[string]*p.Verified{}, seen: map[scene]step{}, broken: map[string]string{},
+		commands: map[string]*p.Verified{}, forms: map[*p.Verified][]*p.Verified{}, seen: map[scene]step{}, broken: map[string]string{},
 	}
 	m.orders = verify(t, [][]byte{
 		coop.OrderAfter(w.Point(), p.Action{Kind: p.ChargeDues, Amount: 1}, w.now+1000),
@@ -189,7 +194,11 @@ func (m *model) deliveries(s scene, i int) {
 		m.reach(next, step{s, event, i})
 		m.require(next, blocked, code == p.Held || next.phones[i].status.Remaining >= s.phones[i].status.Remaining)
 	}
+	var arriving []*p.Verified
 	for _, v := range s.phones[i].sent {
+		arriving = append(arriving, m.formsOf(v)...)
+	}
+	for _, v := range arriving {
 		next, a := s, m.deliver(s.snapshot, v)
 		next.snapshot = a.snapshot
 		m.reach(next, step{s, "has a command arrive, and no reply", i})
@@ -202,6 +211,22 @@ func (m *model) deliveries(s scene, i int) {
 	if s.delayed[i] != nil {
 		adopt(s, s.delayed[i], s.codes[i], "hears the delayed reply")
 	}
+}
+
+// formsOf returns a command, and all that a node could make of it.
+func (m *model) formsOf(v *p.Verified) []*p.Verified {
+	if m.forms[v] == nil {
+		forms, s := []*p.Verified{v}, v.Segment
+		for tip := s.First - 1; tip <= s.Last(); tip++ {
+			if cut := coop.Verifier.After(v, tip, s.HeadAt(tip)); cut != nil {
+				forms, m.sawCut = append(forms, cut), true
+			} else if v.HandIn != nil && tip < s.Last() { // as if its tail were long enough to have a signature
+				forms = append(forms, unsignedRelay(coop.Verifier, v, tip))
+			}
+		}
+		m.forms[v] = forms
+	}
+	return m.forms[v]
 }
 
 // check also plays the scene's ending, in which every phone hands over its log.
@@ -271,7 +296,10 @@ func (m *model) deliver(b *snapshot, v *p.Verified) answer {
 	a, ok := b.answers[v]
 	if !ok {
 		l := b.ledger.Clone()
-		result := l.Apply(l.Height()+1, l.Time(), []*p.Verified{v}).Results[0]
+		var result p.Result // A sync that is cut short has none.
+		if results := l.Apply(l.Height()+1, l.Time(), []*p.Verified{v}).Results; len(results) > 0 {
+			result = results[0]
+		}
 		a = answer{m.keepSnapshot(l), reply{code: result.Code}}
 		if s := result.Standing; s != nil {
 			if m.standings[*s] == nil {

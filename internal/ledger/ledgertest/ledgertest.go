@@ -187,8 +187,15 @@ func (c *Committee) apply(commands ...*protocol.Verified) *ledger.Applied {
 	return applied
 }
 
-// Submit admits, applies and confirms a command, as a node would that accuses nobody.
+// Submit admits, applies and confirms a command, as a node would that accuses nobody. So it cuts a sync at the tip.
 func (c *Committee) Submit(command []byte) (*protocol.Confirmation, error) {
+	return c.submit(command, false)
+}
+
+// HandIn takes a hand-in that came with a query. It relays one that would simply confirm.
+func (c *Committee) HandIn(command []byte) { _, _ = c.submit(command, true) }
+
+func (c *Committee) submit(command []byte, withQuery bool) (*protocol.Confirmation, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	v, err := c.verifier.Verify(command)
@@ -197,6 +204,10 @@ func (c *Committee) Submit(command []byte) (*protocol.Confirmation, error) {
 	}
 	if err := c.ledger.Admit(v); err != nil {
 		return nil, err
+	}
+	if (v.Sync != nil || withQuery && v.HandIn != nil && c.ledger.Confirms(v)) && c.ledger.EffectOf(v) == ledger.Changes {
+		tip, head := c.ledger.EndOf(v.Device)
+		v = cmp.Or(c.verifier.After(v, tip, head), v)
 	}
 	applied := c.apply(v)
 	return applied.Confirmation(0, c.certify()), nil
