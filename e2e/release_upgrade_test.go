@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"os/exec"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -169,10 +172,14 @@ func TestLong_ACommitteeOfTheThirdReleaseIsUpgradedWithANodeThatItLeftStuck(t *t
 func (r *released) waitAtEachNode() {
 	transport, key := dial.New(dial.Options{}), fixture.Must(keyfile.ReadRecovery(r.path("shop.key")))
 	defer transport.Close()
+	forTurn := wire.Carrier(func(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error) {
+		request[len(wire.Request{}.Encode())] = 0 // A wait's first byte says what it is for.
+		return transport.Carrier(ctx, node, request)
+	})
 	for _, node := range r.Roster.Committee().Nodes {
 		r.eventually("a turn at "+node.Name, func() bool {
 			q := protocol.Query{Kind: protocol.QueryUpdate, Account: key.Account, Node: node.Key, Time: protocol.TimeOf(time.Now())}
-			advice, err := transport.Wait(r.Context(), node, client.Wait{For: time.Second, Query: protocol.SignQuery(r.Roster.Ledger, key.Private(), q)})
+			advice, err := forTurn.Wait(r.Context(), node, client.Wait{For: time.Second, Query: protocol.SignQuery(r.Roster.Ledger, key.Private(), q)})
 			return err == nil && advice.Word == client.ReadNow
 		})
 	}

@@ -36,6 +36,29 @@ func TestLong_LiesAndAbuseCostTimeButNoPromise(t *testing.T) {
 	}
 }
 
+// Some payers never come back, so their receipts settle only if they are handed in.
+func TestLong_LiesAboutCutsRelaysAndRoomKeepNoReceiptFromSettling(t *testing.T) {
+	t.Parallel()
+	for do, evidence := range map[string][]string{
+		"lie-cut":     {"lies_sent_syncs_cut_short", "lies_sent_relays_cut_short"},
+		"lie-yes":     {"lies_sent_forged_relays", "lies_rejected_command"},
+		"lie-full":    {"lies_sent_denials_of_room"},
+		"lie-trickle": {"lies_sent_trickles_of_room", "lies_sent_hand_ins_passed_over"},
+	} {
+		t.Run(do, func(t *testing.T) {
+			takeTurn(t)
+			var r report.Report
+			call(t, 0, &r, "run", "testdata/relays.json", "--fault", `{"do": ["`+do+`"], "at": 0, "nodes": [5, 6]}`)
+			expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
+			for _, key := range evidence {
+				if r.Faults[0].Evidence[key] == 0 {
+					t.Errorf("no %s in %+v", key, r.Faults)
+				}
+			}
+		})
+	}
+}
+
 func TestLong_StalledUploadsKeepNoSyncOut(t *testing.T) {
 	takeTurn(t)
 	var r report.Report

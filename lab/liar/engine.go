@@ -37,6 +37,8 @@ func (l *Liar) propose(commands [][]byte) ([][]byte, bool) {
 	case l.tells(workload.LieRubbish):
 		l.count("rubbish_blocks", 1)
 		return l.rubbish(protocol.MaxBlockCommands, fullBlockEntries), true
+	case l.tells(workload.LieCut):
+		return l.withFalseCuts(commands), true
 	case l.tells(workload.LieYes):
 		l.remember(commands...)
 		forged := l.forgeries()

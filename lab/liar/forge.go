@@ -41,6 +41,9 @@ func (l *Liar) forgeries() (forged [][]byte) {
 		if m, err := protocol.DecodeCommand(ledger, raw); err == nil && m.Sync != nil {
 			forged = append(forged, l.forgeSyncs(raw, m.Sync)...)
 			forged = append(forged, l.forgeOrder(protocol.Action{Kind: protocol.ReportLost, Account: 1, Device: m.Sync.Segment.Device}))
+		} else if err == nil && m.Relay != nil {
+			l.count("forged_relays", 1)
+			forged = append(forged, forgeRelays(ledger, raw, *m.Relay)...)
 		}
 	}
 	return append(forged,
@@ -69,6 +72,19 @@ func (l *Liar) forgeSyncs(raw []byte, s *protocol.Sync) [][]byte {
 		protocol.Command{Accusation: &protocol.Accusation{A: raw, B: framed}}.Encode(ledger),
 		protocol.Command{Accusation: &protocol.Accusation{A: raw, B: raw}}.Encode(ledger),
 	}
+}
+
+// forgeRelays returns a relay with a spend more, and with other spends, and accuses its payer of each.
+func forgeRelays(ledger protocol.Hash, raw []byte, r protocol.Relay) (forged [][]byte) {
+	s, spend := r.Segment, []protocol.Entry{{To: 1, Amount: 1}}
+	for _, r.Segment = range []protocol.Segment{
+		protocol.NewSegment(s.Device, s.Last()+1, s.HeadAt(s.Last()), spend),
+		protocol.NewSegment(s.Device, s.First, s.Prev, slices.Repeat(spend, s.Count)),
+	} {
+		relay := protocol.Command{Relay: &r}.Encode(ledger)
+		forged = append(forged, relay, protocol.Command{Accusation: &protocol.Accusation{A: raw, B: relay}}.Encode(ledger))
+	}
+	return forged
 }
 
 // forgeOrder has the gang sign as if they were stewards.

@@ -2,6 +2,7 @@ package liar
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -131,13 +132,17 @@ func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {
 	if junk && l.turn(4) == 0 {
 		return nil, s.falseRefusal()
 	}
+	query, room := s.ration(query)
 	raw, err := s.Node.Read(ctx, query)
 	if err != nil {
 		return nil, err
 	}
 	q, _ := protocol.VerifyQuery(s.Roster().Ledger, query) // the node has answered it
 	if l.tells(workload.LieSlow) {                         // It never has room, and keeps devices away for as long as it can.
-		api.Offer(ctx, client.Room{PassedOver: len(q.HandIns), ComeBack: time.Hour})
+		room = &client.Room{PassedOver: len(q.HandIns), ComeBack: time.Hour}
+	}
+	if room != nil {
+		api.Offer(ctx, *room)
 	}
 	// Whether to lie depends on the reader, and not on chance, so that all liars deceive the same readers.
 	split := l.tells(workload.LieSplit) && (uint64(q.Key[0])+q.Height)%2 == 0
@@ -157,6 +162,38 @@ func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {
 		raw = garble(raw)
 	}
 	return raw, nil
+}
+
+// ration takes from a query all of its hand-ins, or all but one, and returns the room that the liar claims. They are not signed with it.
+func (s *service) ration(query []byte) ([]byte, *client.Room) {
+	l, room := s.liar, &client.Room{ComeBack: time.Hour}
+	kind := "denials_of_room"
+	if l.tells(workload.LieTrickle) {
+		kind, room.Take = "trickles_of_room", 1
+	} else if !l.tells(workload.LieFull) {
+		return query, nil
+	}
+	q, err := protocol.VerifyQuery(s.Roster().Ledger, query)
+	if err != nil || q.Kind != protocol.QueryUpdate || len(q.Spends) == 0 {
+		return query, nil
+	}
+	l.count(kind, 1)
+	if room.PassedOver = max(0, len(q.HandIns)-room.Take); room.PassedOver > 0 {
+		l.count("hand_ins_passed_over", room.PassedOver)
+	}
+	return withHandIns(query, q.HandIns, len(q.HandIns)-room.PassedOver), room
+}
+
+// withHandIns returns a query with only the first few of its hand-ins, whose list ends it.
+func withHandIns(query []byte, handIns [][]byte, few int) []byte {
+	list := func(items [][]byte) []byte {
+		b := binary.AppendUvarint(nil, uint64(len(items)))
+		for _, item := range items {
+			b = append(binary.AppendUvarint(b, uint64(len(item))), item...)
+		}
+		return b
+	}
+	return slices.Concat(query[:len(query)-len(list(handIns))], list(handIns[:few]))
 }
 
 // falseBody falsifies the node's own answer. An update makes a member rich, and all its receipts paid.

@@ -64,10 +64,33 @@ func (w *world) trade(ctx context.Context, r *rand.Rand, m *member) {
 		if _, err := m.device.Spend(device.Bill{To: payee.device.Identity().Account, Amount: 1}); err == nil {
 			m.spends++
 		}
+		if oneIn(r, 3) {
+			w.payByReceipt(ctx, r, m, payee)
+		}
 		if _, err := m.client.Sync(ctx, m.device, 0); err != nil && ctx.Err() == nil {
 			w.fail(fmt.Errorf("refusal: an honest device's sync was turned down: %w", err))
 		}
 	}
+}
+
+// payByReceipt has a payee hand in a long tail, before its payer's sync or at the same time. So nodes relay that, and cut the sync.
+func (w *world) payByReceipt(ctx context.Context, r *rand.Rand, m, payee *member) {
+	id, receipt := payee.device.Identity(), ""
+	for range protocol.LongestUnsignedTail + 2 {
+		paid, err := m.device.Pay(device.Bill{To: id.Account, Amount: 1})
+		if err != nil {
+			return
+		}
+		receipt = paid.Receipt
+		m.spends++
+	}
+	payment, node := &must(device.ParseReceipt(receipt)).Payment, pick(r, w.machines).card
+	query := protocol.SignQuery(w.founding.Ledger, id.Key, protocol.Query{
+		Kind: protocol.QueryUpdate, Account: id.Account, Node: node.Key, Time: protocol.TimeOf(time.Now()),
+		Spends: []protocol.SpendID{payment.ID()}, HandIns: [][]byte{protocol.Command{HandIn: payment}.Encode(w.founding.Ledger)},
+	})
+	go transport{w}.Read(ctx, node, query)
+	pause(ctx, between(r, 0, time.Second))
 }
 
 // importMembers has the steward send a large order for each block, without waiting for confirmations.
@@ -159,6 +182,7 @@ func (transport) Connect(context.Context, protocol.Node) (time.Duration, error) 
 }
 
 func (t transport) Submit(ctx context.Context, card protocol.Node, command []byte, epoch uint32) (reply client.Reply, err error) {
+	t.gang.cutShort(command)
 	err = t.call(ctx, card, func(s api.Service) (err error) {
 		reply.Confirmation, err = s.Submit(ctx, command)
 		reply.Handovers = s.Handovers(epoch)

@@ -258,6 +258,13 @@ func (m *machine) auditArchive() uint64 {
 			m.fail(fmt.Errorf("reversal: the archive of %s has another block than was certified at height %d", m.name, block.Height))
 		}
 		previous = outcome.Hash(ledger)
+		for _, raw := range block.Commands {
+			if c := must(protocol.DecodeCommand(ledger, raw)); c.Relay != nil {
+				m.done["relays archived"]++
+			} else if c.Sync != nil && c.Sync.IsCut() {
+				m.done["cut syncs archived"]++
+			}
+		}
 	}
 	return s.Height()
 }

@@ -8,6 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/lab/liar"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -19,6 +20,9 @@ type gang struct {
 	forges bool // it lays sieges (siege.go)
 	hoards bool // see bundles.go
 	floods bool // it has blocks of rubbish decided, and helps nobody to a certificate
+	cuts   bool // it hears of each sync at once, and sends that out cut beyond the tip
+
+	falseCuts [][]byte // yet to be sent
 
 	lying bool
 	// subtle has the gang help to decide blocks, and lie only about their certificates, which lets the committee get deeper into trouble.
@@ -87,6 +91,7 @@ func (w *world) drawGang(r *rand.Rand) *gang {
 	if g.size > 0 {
 		g.forges, g.hoards = w.seed%2 == 0, oneIn(r, 6)   // so that any few seeds have both kinds
 		g.floods = !g.forges && !g.hoards && !oneIn(r, 3) // A siege would stop the blocks that a flood needs.
+		g.cuts = !g.hoards && !g.floods
 	}
 	w.drew("f-liars", g.size == f)
 	w.drew("fewer-liars", g.size < f)
@@ -290,6 +295,18 @@ func (g *gang) engine() consensus.Parts {
 	parts := consensus.Parts{Reckless: func() bool { return g.forges }}
 	if g.hoards || g.floods {
 		parts.Flood = g.rubbish()
+	} else if g.cuts {
+		parts.Flood = func() (commands [][]byte) {
+			commands, g.falseCuts = g.falseCuts, nil
+			g.done["false cuts"] += len(commands)
+			return commands
+		}
 	}
 	return parts
+}
+
+func (g *gang) cutShort(command []byte) {
+	if cut := liar.CutShort(g.founding.Ledger, command); cut != nil && g.cuts && g.isLying() {
+		g.falseCuts = append(g.falseCuts, cut)
+	}
 }

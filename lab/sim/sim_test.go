@@ -60,6 +60,11 @@ func TestLong_ACommitteeStaysSafeAndComesBackWhateverASeedDoesToIt(t *testing.T)
 	}
 	require.NoError(t, group.Wait())
 	t.Logf("%d seeds from %d ran and %d failed, at %.1f s of CPU each: %v", s.ran, *first, s.failed, s.cpu.Seconds()/float64(s.ran), s.done)
+	for _, event := range []string{"relays archived", "cut syncs archived", "false cuts"} {
+		if s.ran >= 6 && *needs == "" && *first == 1 && s.done[event] == 0 {
+			t.Errorf("no seed had %s", event)
+		}
+	}
 	if *seeds > 1 && !t.Failed() {
 		once, _ := s.run(*first)
 		again, _ := s.run(*first)

@@ -108,6 +108,9 @@ const (
 	LieEmpty    Action = "lie-empty"
 	LieGreedy   Action = "lie-greedy"
 	LieWithhold Action = "lie-withhold"
+	LieCut      Action = "lie-cut"
+	LieFull     Action = "lie-full"
+	LieTrickle  Action = "lie-trickle"
 
 	ForgedSyncs     Action = "forged-syncs"
 	LoopingDevice   Action = "looping-device"
@@ -118,9 +121,9 @@ const (
 
 var (
 	deviceActions = []Action{Spend, Pay, Sync, Surrender, Replay, Crash, Restore, Lose, WrongClock, RightClock}
-	lies          = []Action{LieYes, LieSplit, LieJunk, LieSlow, LieHoard, LieFlood, LieRubbish, LieEmpty, LieGreedy, LieWithhold}
+	lies          = []Action{LieYes, LieSplit, LieJunk, LieSlow, LieHoard, LieFlood, LieRubbish, LieEmpty, LieGreedy, LieWithhold, LieCut, LieFull, LieTrickle}
 	abuses        = []Action{ForgedSyncs, LoopingDevice, EndlessReplays, SlowConnections, StalledUploads}
-	extraFaults   = append([]Action{OldDisk, TornTail, FlippedBit, Restart, Replace, SlowDisk, LieFlood, LieRubbish, LieEmpty, LieGreedy, LieWithhold}, abuses...)
+	extraFaults   = append([]Action{OldDisk, TornTail, FlippedBit, Restart, Replace, SlowDisk, LieFlood, LieRubbish, LieEmpty, LieGreedy, LieWithhold, LieCut, LieFull, LieTrickle}, abuses...)
 	nodeActions   = slices.Concat([]Action{Kill, Wipe, Pause, Partition, Recover, LieYes, LieSplit, LieJunk, LieSlow, LieHoard}, extraFaults)
 )
 
