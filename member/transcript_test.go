@@ -160,7 +160,9 @@ func (w *world) play(s step) string {
 		w.add(s.after("to"), s[1], n)
 	case "rules":
 		rules := fixture.Must(strconv.Atoi(s[1]))
-		if len(w.accounts) == 0 {
+		if slices.Contains(s, "restorable") {
+			w.live, w.backup = ledgertest.Found(ledgertest.Options{Rules: rules}), ledgertest.Found(ledgertest.Options{Rules: rules})
+		} else if len(w.accounts) == 0 {
 			w.live, w.backedUp = ledgertest.Found(ledgertest.Options{Rules: rules}), true
 		} else {
 			w.live.Amend(func(b *protocol.Bylaws) { b.Rules = rules })
@@ -182,9 +184,6 @@ func (w *world) play(s step) string {
 		if slices.Contains(s, "off") {
 			require.NoError(w, a.ReadClaim(fixture.Must(w.phones[s.after("off")].Sale(fmt.Sprintf("%d:%d", a.Spend.Device, a.Spend.Seq))).Claim))
 			require.NotZero(w, a.Sale)
-		}
-		if slices.Contains(s, "unsigned") {
-			a.Proof = nil
 		}
 		if slices.Contains(s, "from") {
 			a.Kind, a.Account = protocol.ChargePayer, w.accounts[s.after("from")]
@@ -212,7 +211,16 @@ func (w *world) audit(p *phone) {
 		var arriving protocol.Amount
 		bills := map[string]bool{}
 		all, _ := t.List(sales.Query{Limit: math.MaxInt})
+		madeGood := map[string]string{} // such a line is a part of its sale's bill
 		for _, p := range all {
+			if p.Reason == protocol.Code(protocol.MovedByMakingGood) {
+				madeGood[p.ID] = p.Request
+			}
+		}
+		for _, p := range all {
+			if p.Kind == protocol.MovedByMakingGood {
+				p.Request = madeGood[p.Note]
+			}
 			if p.Incoming && p.Other != t.Account && p.Status == sales.Saved {
 				arriving += p.Amount
 			}
