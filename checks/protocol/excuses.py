@@ -85,5 +85,6 @@ class Excuses:
         if kind == "made_good":
             device, seq = order["spend"]
             met = [x.amount for x in self.lines[to] if (x.kind, x.ref) == (kind, f"{device}:{seq}") and x.height <= last]
-            return amount in met if verdict == "repeated" else verdict == "not_owed" and (bool(met) or self.owner[device] == to)
+            too_soon = self.tip(device, order["after"]) < seq  # the order names no sale, so it must wait until the log has passed that number
+            return amount in met if verdict == "repeated" else verdict == "not_owed" and (bool(met) or self.owner[device] == to or too_soon)
         return False
