@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/platform/door"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -53,13 +54,44 @@ func TestAVisitsConfirmationDoesNotWaitForItsAnswer(t *testing.T) {
 	}
 }
 
-func TestABusyNodePassesOverAVisitsQuery(t *testing.T) {
-	for _, rush := range []bool{false, true} {
-		c, caller := piped(held{crowded: !rush}, door.ForDevices())
+func TestANodePassesOverAVisitsQueryOnlyIfItIsCrowdedInARush(t *testing.T) {
+	for i := range 4 {
+		rush, service := i&1 > 0, held{let: make(chan struct{}), crowded: i&2 > 0}
+		close(service.let)
+		c, caller := piped(service, door.ForDevices())
 		go c.serve()
-		sendCall(caller, wire.Request{Method: wire.Visit, Body: wire.EncodeVisit(confirmation(rush), nil)}.Encode())
+		sendCall(caller, wire.Request{Method: wire.Visit, Body: wire.EncodeVisit(confirmation(rush), []byte("a query"))}.Encode())
 		reply := fixture.Must(http.ReadResponse(bufio.NewReader(caller), nil)).Body
-		require.Equal(t, wire.Reply{Result: confirmation(rush), Crowded: !rush}.Encode(), fixture.Must(io.ReadAll(reply)))
+		answers := !rush || !service.crowded
+		want := wire.Reply{Result: confirmation(rush), Crowded: service.crowded, Follows: answers}.Encode()
+		if answers {
+			want = append(want, wire.Reply{Result: []byte("a query")}.Encode()...)
+		}
+		require.Equal(t, want, fixture.Must(io.ReadAll(reply)))
+		caller.Close()
+	}
+}
+
+// An offering Service says what room it has with every answer.
+type offering struct {
+	echo
+	room client.Room
+}
+
+func (o offering) Read(ctx context.Context, query []byte) ([]byte, error) {
+	Offer(ctx, o.room)
+	return query, nil
+}
+
+func TestTheRoomComesWithTheAnswerToAVisitAndToARead(t *testing.T) {
+	service, query := offering{room: client.Room{PassedOver: 2, ComeBack: time.Second}}, []byte("a query")
+	answer := wire.Reply{Room: &service.room, Result: query}.Encode()
+	for method, body := range map[wire.Method][]byte{wire.Read: query, wire.Visit: wire.EncodeVisit(confirmation(true), query)} {
+		c, caller := piped(service, door.ForDevices())
+		go c.serve()
+		sendCall(caller, wire.Request{Method: method, Body: body}.Encode())
+		reply := fixture.Must(http.ReadResponse(bufio.NewReader(caller), nil)).Body
+		require.True(t, bytes.HasSuffix(fixture.Must(io.ReadAll(reply)), answer))
 		caller.Close()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"log/slog"
@@ -65,17 +66,30 @@ func hear(t testing.TB, conn net.Conn) []byte {
 	return fixture.Must(wire.ReadReply(response.Body)).Result
 }
 
-var aWait = wire.Request{Method: wire.Wait, Body: wire.EncodeWait(client.Wait{})}
+var aWait = wire.Request{Method: wire.Wait, Body: wire.EncodeWait(client.Wait{Query: []byte("a query")})}
 
 func TestAConnectionThatHasWaitedCarriesMoreCalls(t *testing.T) {
 	s := newSeating(t)
-	conn, advice := s.dial(t), client.Advice{Word: client.NotYet, RushFor: time.Minute}
+	conn, advice := s.dial(t), client.Advice{Word: client.NotYet}
 	for range 3 {
 		post(conn, aWait, "")
 		require.True(t, (<-s.seated).Tell(advice))
 		require.Equal(t, wire.EncodeAdvice(advice), hear(t, conn))
 		post(conn, wire.Request{Method: wire.Read, Body: []byte("a query")}, "")
 		require.Equal(t, "a query", string(hear(t, conn)))
+	}
+}
+
+func TestAnEarlierReleaseThatWaitsForItsPayersIsToldToReadAtOnce(t *testing.T) {
+	conn := newSeating(t).dial(t)
+	for _, body := range []string{
+		"000000c3500000000000000000aa",                 // for its turn
+		"010000c3500000000000000007aa",                 // for the end of a rush
+		"810000c35000000000000000070000000200000003aa", // the same, with counts of its payers
+		"830000c35000000000000000000000000000000000aa", // for an idle node
+	} {
+		post(conn, wire.Request{Method: wire.Wait, Body: fixture.Must(hex.DecodeString(body))}, "")
+		require.Equal(t, wire.EncodeAdvice(client.Advice{Word: client.ReadNow}), hear(t, conn), body)
 	}
 }
 

@@ -69,10 +69,11 @@ func TestLong_ReadsOfEndlessCostHoldUpNoRefill(t *testing.T) {
 	require.Zero(t, answered.Load())
 }
 
-// Nothing is submitted after the rush, and the heartbeat is 30 s. So the node itself must have the block made that ends it.
-func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
+// The shop's payer never syncs, so only the shop's own visit can settle its receipts.
+func TestLong_InARushAPayeeSettlesInOneVisitOnOneConnection(t *testing.T) {
+	const receipts = 40
 	c := startCommittee(t, 4, nil)
-	shop, late := c.enrol(), c.enrol()
+	shop, gone := c.enrol(), c.enrol()
 	for range 60 {
 		c.enrol()
 	}
@@ -86,40 +87,30 @@ func TestLong_APayeeWaitsOutARushOnOneConnection(t *testing.T) {
 	}
 	syncAll(c.members)
 
-	var dials, commands atomic.Int64
+	var dials atomic.Int64
 	transport := dial.New(dial.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		dials.Add(1)
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}})
 	defer transport.Close()
-	own := client.New(c.Roster, transport, client.Options{
-		Patience: patience, First: c.Roster.Charter.Nodes[0], Confirmed: func([]byte, *protocol.Confirmation) { commands.Add(1) },
-	})
-	var first client.Exchanged
-	for proved := false; first.Appointment == nil || !proved; { // On a busy machine, the rush may be over before the shop has synced.
-		for range client.MaxWatched + 1 { // With fewer, it would be woken as soon as their payer came.
-			fixture.Must(shop.device.Receive(fixture.Must(late.device.Pay(device.Bill{To: shop.Account, Amount: 7})).Receipt))
+	own := client.New(c.Roster, transport, client.Options{Patience: patience, First: c.Roster.Charter.Nodes[0]})
+	for rush, visits := false, 0; !rush; { // On a busy machine, the rush may be over before the shop has synced.
+		for range receipts {
+			fixture.Must(shop.device.Receive(fixture.Must(gone.device.Pay(device.Bill{To: shop.Account, Amount: 1})).Receipt))
 		}
 		for _, m := range payers {
 			for range 500 {
-				require.NoError(t, m.pay(late, 1))
+				require.NoError(t, m.pay(gone, 1))
 			}
 		}
 		time.Sleep(2 * time.Second) // An account adds to a rush only so often.
-		require.NoError(t, shop.sync(c.ctx))
 		syncAll(payers)
-		first = fixture.Must(own.Exchange(c.ctx, shop.device, client.Plan{Why: client.Returning}))
-		wait := client.Wait{Query: c.query(0, late.Key, protocol.Query{Kind: protocol.QueryUpdate, Account: late.Account}), Until: client.UntilCalm, For: time.Second}
-		_, err := c.Roster.VerifyNotices(fixture.Must(c.transport.Wait(c.ctx, c.Roster.Charter.Nodes[0], wait)).Notices)
-		proved = err == nil
+		r := fixture.Must(own.Exchange(c.ctx, shop.device, client.Plan{Lines: 1, Refilled: func(s client.Synced) { rush = s.Rush }}))
+		visits++
+		require.Equal(t, []any{receipts, 0, true}, []any{len(r.Paid), r.Waiting, r.Appointment == nil})
+		require.EqualValues(t, visits*receipts, r.Account.Balance)
+		require.LessOrEqual(t, dials.Load(), int64(visits))
 	}
-	commands.Store(0)
-	require.NoError(t, late.sync(c.ctx))
-	require.NoError(t, own.Await(c.ctx, first.Appointment))
-	last := fixture.Must(own.Exchange(c.ctx, shop.device, client.Plan{Keeps: first.Appointment, Lines: 1}))
-	require.Equal(t, []any{false, first.Waiting, 1}, []any{last.Synced.Rush, len(last.Settled.Paid), len(last.News)})
-	require.Equal(t, []int64{1, 0}, []int64{dials.Load(), commands.Load()})
-	require.Less(t, last.Account.Time.Std().Sub(late.client.Newest().Time.Std()), 25*time.Second, "it waited for a heartbeat")
 }
 
 func TestAShopHearsOfEachPaymentWithoutPolling(t *testing.T) {
@@ -158,7 +149,7 @@ func TestANodeThatRetiresSendsAwayThoseWhoWaitForNews(t *testing.T) {
 	var waits errgroup.Group
 	waits.Go(func() error {
 		for {
-			advice, err := c.transport.Wait(c.ctx, leaver, client.Wait{Query: c.query(0, shop.Key, q), Until: client.UntilNews, For: client.LongestCall, Plain: true})
+			advice, err := c.transport.Wait(c.ctx, leaver, client.Wait{Query: c.query(0, shop.Key, q), For: client.LongestCall})
 			if err != nil || advice.Word != client.NotYet {
 				last <- advice
 				return err

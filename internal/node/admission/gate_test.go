@@ -31,15 +31,6 @@ func TestWhatChangesNothingGetsFewerBytesAndLeavesPlacesForRetries(t *testing.T)
 	})
 }
 
-func TestAFewCommandsThatAreHeldUpDoNotMakeANodeLaden(t *testing.T) {
-	gate := NewGate()
-	for range leastLaden {
-		require.False(t, gate.Laden())
-		gate.Load.Begin()
-	}
-	require.True(t, gate.Laden())
-}
-
 func TestAStewardHasOnlySoManyReadsUnderWay(t *testing.T) {
 	gate, eve, ben := NewGate(), protocol.PublicKey{1}, protocol.PublicKey{2}
 	begin := func(key protocol.PublicKey) (func(), error) {
@@ -100,4 +91,24 @@ func TestOneKeysOrdersLeaveHalfABlockHoweverSlowTheCommitteeIs(t *testing.T) {
 		require.Empty(t, admitter.Pending.orders.sums)
 		require.Positive(t, send(eve))
 	})
+}
+
+func TestOnlyRefillsThatWaitMakeANodeCrowded(t *testing.T) {
+	for name, c := range map[string]struct {
+		commands, queued int
+		crowded          bool
+	}{
+		"a steady trade":         {10, 2, false},
+		"a slow committee":       {55, 0, false},
+		"strangers at the door":  {5, 4000, false},
+		"a crowd at the door":    {48, 4000, true},
+		"a crowd that has burst": {1000, 0, true},
+	} {
+		gate := NewGate()
+		gate.Watch(func() int { return c.queued })
+		for range c.commands {
+			gate.Load.Begin()
+		}
+		require.Equal(t, c.crowded, gate.Busy(), name)
+	}
 }

@@ -2,12 +2,14 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -34,36 +36,88 @@ func TestHandInsTakeWhatRefillsLeaveButNeverNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		idle, half, jammed := len(fill(t, roomAt(0))), len(fill(t, roomAt(0.75))), len(fill(t, roomAt(50)))
 		require.True(t, idle > half && half > jammed && jammed > 0, "%d, %d and %d", idle, half, jammed)
-		require.Positive(t, roomAt(50).Offer(500, false).Take)
+		require.Positive(t, roomAt(50).Offer(500, 0).Take)
 	})
 }
 
-func TestAFullRoomSaysSoBeforeTheUploadAndServesWhoeverKeepsTheirTime(t *testing.T) {
+func TestAFullRoomSaysSoBeforeTheUploadAndHasRoomAgainAtTheTimeThatItGave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := roomAt(0)
 		leave := fill(t, r)
-		room := r.Offer(500, false)
-		for ; room.Take > 0; room = r.Offer(500, false) {
+		room := r.Offer(500, 0)
+		for offers := 0; room.Take > 0; room = r.Offer(500, 0) {
+			offers++
+			require.Less(t, offers, 100, "it promises room that it does not have")
 		}
-		require.InDelta(t, leastAway, room.ComeBack.Std(), float64(leastAway/2))
-		require.Positive(t, r.Offer(500, true).Take)
+		require.True(t, time.Second <= room.ComeBack && room.ComeBack <= client.LongestRushWait, room.ComeBack)
 		for _, out := range leave {
 			out()
 		}
 		require.Zero(t, r.held+r.waiting)
+		time.Sleep(room.ComeBack)
+		require.Positive(t, r.Offer(500, 0).Take)
 	})
 }
 
-func TestTheLongerAShortageTheLaterDevicesComeBack(t *testing.T) {
+func TestADeviceIsToldHowManyOfItsHandInsWerePassedOverAndIsAskedForNoMore(t *testing.T) {
+	room := roomAt(0).Offer(500, 3)
+	require.Equal(t, []any{3, 0, true}, []any{room.PassedOver, room.Take, room.ComeBack > 0})
+}
+
+func TestTheWindowBindsDevicesThatDoNotListenAndServesThemInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, in := roomAt(50), make(chan int, 100)
+		leave := fill(t, r)
+		require.LessOrEqual(t, (len(leave)-1)*len(fullTail.Raw), leastWindow)
+		for i := range cap(in) {
+			go func() {
+				if out, err := r.enter(t.Context(), fullTail); err == nil {
+					in <- i
+					time.Sleep(time.Second)
+					out()
+				}
+			}()
+			synctest.Wait()
+		}
+		require.Empty(t, in)
+		leave[0]()
+		for i := range cap(in) {
+			require.Equal(t, i, <-in)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAHandInThatIsLargerThanTheWindowStillGetsIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), LinePatience)
+		defer cancel()
+		_, err := roomAt(50).enter(ctx, &protocol.Verified{Raw: make([]byte, 2*leastWindow)})
+		require.NoError(t, err)
+	})
+}
+
+func TestTheLongerAShortageTheLaterDevicesComeBackAndNotAllAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := roomAt(0)
-		for range 60 {
-			time.Sleep(time.Second)
-			r.PutOff()
+		putOff := func() (median time.Duration) {
+			times := make([]time.Duration, 1000)
+			for i := range times {
+				times[i] = r.Offer(500, 1).ComeBack
+			}
+			slices.Sort(times)
+			require.Greater(t, times[900]-times[100], times[500]/4, "they would come back as a crowd")
+			require.LessOrEqual(t, times[500], client.LongestRushWait)
+			return times[500]
 		}
-		require.InDelta(t, mostAway, r.PutOff().ComeBack.Std(), float64(mostAway/2))
+		first := putOff()
+		for range 600 {
+			time.Sleep(100 * time.Millisecond)
+			r.Offer(500, 1)
+		}
+		require.Greater(t, putOff(), 2*first)
 		time.Sleep(5 * time.Minute)
-		require.InDelta(t, leastAway, r.PutOff().ComeBack.Std(), float64(leastAway/2))
+		require.InEpsilon(t, first, putOff(), 0.2)
 	})
 }
 
@@ -71,7 +125,7 @@ func TestAskingForRoomAndBringingNothingKeepsNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := roomAt(0)
 		for range 1000 {
-			require.Positive(t, r.Offer(protocol.MaxUpdateSpends, false).Take)
+			require.Positive(t, r.Offer(protocol.MaxUpdateSpends, 0).Take)
 		}
 	})
 }
