@@ -1,8 +1,10 @@
 package client_test
 
 import (
-	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,68 +12,96 @@ import (
 
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
-	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// An outage is a network whose rush lasts for a time by the simulated clock. Its shop has a receipt from each of two payers.
+// An outage is a shop's link to the nodes, once signal has come back. The shop has a receipt from each of two payers.
+// The ledger's clock stands almost still, so a rush lasts for as long as the test.
 type outage struct {
 	*network
-	shop, payer, gone     member
-	began, ends, ledgerAt time.Time
+	shop, payer, gone member
 
-	// room, if it is set, is what a node says of its room. The hand-ins that it passes over do not reach the ledger.
-	room func(protocol.Node, *protocol.Query) protocol.Room
-	// frozen says that only a command or a wait makes a block, and slow that no read ends.
-	frozen, slow bool
-	reads, syncs int
-	beforeSync   func()
+	// before, if it is set, is called before a node is given a request. It may change the node's manner.
+	before func(request)
+
+	mu   sync.Mutex
+	sent []request
 }
 
-func newOutage(n *network, lasts time.Duration) *outage {
+// A request is a command or a query that the shop has sent.
+type request struct {
+	node    int
+	isSync  bool
+	handIns []protocol.Command
+}
+
+func newOutage(n *network, rush bool) *outage {
 	o := &outage{network: n, shop: n.newMember(1000), payer: n.newMember(1000), gone: n.newMember(10)}
 	fixture.Must(o.shop.Receive(o.payer.pay(o.shop, 7)))
 	fixture.Must(o.shop.Receive(o.gone.pay(o.shop, 3)))
-	n.rush()
-	o.began, o.ends, o.ledgerAt = time.Now(), time.Now().Add(lasts), time.Now()
+	if rush {
+		n.rush()
+	}
 	return o
 }
 
-// catchUp brings the ledger to the present.
-func (o *outage) catchUp() {
-	if passed := time.Since(o.ledgerAt); !time.Now().Before(o.ends) {
-		o.Pass(passed + time.Second)
-	} else if passed > 2*time.Second {
-		o.Pass(passed - 2*time.Second)
-		o.rush()
-	}
-	o.ledgerAt = time.Now()
+// newShortage returns an outage with a rush in which no node has room.
+func newShortage(n *network) *outage {
+	defer n.set(full, all...)
+	return newOutage(n, true)
 }
 
-func (o *outage) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
-	o.catchUp()
-	if o.syncs++; o.beforeSync != nil {
-		o.beforeSync()
+// sellTo gives the shop a receipt of 0.01 from each of some new payers.
+func (o *outage) sellTo(payers int) *outage {
+	for range payers {
+		fixture.Must(o.shop.Receive(o.newMember(10).pay(o.shop, 1)))
 	}
+	return o
+}
+
+func (o *outage) note(node protocol.Node, commands ...[]byte) {
+	r := request{node: o.Founding.Committee().Index(node.Key)}
+	for _, raw := range commands {
+		if m := fixture.Must(protocol.DecodeCommand(o.Founding.Ledger, raw)); m.HandIn != nil {
+			r.handIns = append(r.handIns, m)
+		} else {
+			r.isSync = true
+		}
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.sent = append(o.sent, r); o.before != nil {
+		o.before(r)
+	}
+}
+
+// sum adds up something about each request that the shop has sent.
+func (o *outage) sum(of func(request) int) (sum int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, r := range o.sent {
+		sum += of(r)
+	}
+	return sum
+}
+
+func (o *outage) syncs() int {
+	return o.sum(func(r request) int { return map[bool]int{true: 1}[r.isSync] })
+}
+
+func (o *outage) uploads() int { return o.sum(func(r request) int { return len(r.handIns) }) }
+
+func (o *outage) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
+	o.note(node, command)
 	return o.network.Submit(ctx, node, command, epoch)
 }
 
 func (o *outage) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
-	if o.slow {
-		return nil, throttle.Sleep(ctx, never)
-	} else if o.reads++; !o.frozen {
-		o.catchUp()
-	}
-	q := fixture.Must(protocol.DecodeQuery(o.Founding.Ledger, query))
-	if o.room == nil || q.Visit == protocol.NoVisit {
-		return o.network.Read(ctx, node, query)
-	}
-	room := o.room(node, q)
-	q.HandIns = q.HandIns[:len(q.HandIns)-room.PassedOver]
-	answer, err := o.network.Read(ctx, node, q.Encode(o.Founding.Ledger))
-	return room.Before(answer), err
+	o.note(node, fixture.Must(protocol.DecodeQuery(o.Founding.Ledger, query)).HandIns...)
+	return o.network.Read(ctx, node, query)
 }
 
 func (o *outage) client() *Client { return New(o.Founding, o, Options{Random: o.random}) }
@@ -81,101 +111,159 @@ func (o *outage) visit(keeps *Appointment) Exchanged {
 	if keeps != nil {
 		require.NoError(o.t, o.client().Await(o.t.Context(), keeps))
 	}
-	return fixture.Must(o.client().Exchange(o.soon(), o.shop.Device, Plan{Keeps: keeps, Lines: 5}))
+	ctx, cancel := context.WithTimeout(o.t.Context(), never)
+	defer cancel()
+	return fixture.Must(o.client().Exchange(ctx, o.shop.Device, Plan{Keeps: keeps, Lines: 5}))
 }
 
-// settle keeps appointments until there are none. It returns the last visit, and how many came after the first.
-func (o *outage) settle() (last Exchanged, returns int) {
-	for last = o.visit(nil); last.Appointment != nil; returns++ {
-		last = o.visit(last.Appointment)
+// settle keeps appointments until there are none. It returns all that the visits learnt, and how many came after the first.
+func (o *outage) settle() (r Exchanged, returns int) {
+	for r = o.visit(nil); r.Appointment != nil; returns++ {
+		require.Less(o.t, returns, 1000, "the receipts never settle")
+		earlier := r
+		r = o.visit(r.Appointment)
+		r.Include(earlier)
 	}
-	return last, returns
+	return r, returns
 }
 
-// busy gives the shop 600 more receipts, of which two thirds are from a payer who has synced.
-func (o *outage) busy() *outage {
-	early := o.newMember(1000)
-	for i := range 600 {
-		fixture.Must(o.shop.Receive([]member{early, early, o.payer}[i%3].pay(o.shop, 1)))
+// expectNoReceiptCountedTwice checks that the balance which the shop shows counts none of the receipts that it shows as arriving.
+func (o *outage) expectNoReceiptCountedTwice(earned protocol.Amount) {
+	o.t.Helper()
+	shown := fixture.Must(device.FromTable(o.shop.Device, func(t *sales.Table) protocol.Amount { return t.LastHeard().Balance }))
+	for _, m := range fixture.Must(o.shop.Unsettled()) {
+		shown += m.Entry.Amount
 	}
-	early.sync()
-	return o
-}
-
-func noRoom(_ protocol.Node, q *protocol.Query) protocol.Room {
-	return protocol.Room{PassedOver: len(q.HandIns), ComeBack: protocol.PeriodOf(time.Hour)}
+	require.LessOrEqual(o.t, shown, earned)
 }
 
 func TestInARushAPayeeSettlesInOneVisitIfTheNodeHasRoom(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		o, most := newOutage(n, time.Hour), 0
-		o.room = func(_ protocol.Node, q *protocol.Query) protocol.Room {
-			most = max(most, len(q.HandIns))
-			return protocol.Room{Take: 1}
+	for rules := range protocol.NewestRules {
+		for room, most := range map[*Room]int{nil: 20, {Take: 8}: 8} { // A node of an earlier release says nothing of its room.
+			simulate(t, func(t *testing.T, n *network) {
+				n.Committee = ledgertest.Found(ledgertest.Options{Rules: rules + 1})
+				o, began := newOutage(n, false).sellTo(18), time.Now()
+				n.rush()
+				n.set(manner{room: room}, all...)
+				r, returns := o.settle()
+				require.Equal(t, []any{true, 20, 20, 0, time.Duration(0)}, []any{r.Synced.Rush, len(r.Paid), o.uploads(), returns, time.Since(began)})
+				require.EqualValues(t, 28, r.Account.Balance)
+				require.Len(t, slices.MaxFunc(o.sent, func(a, b request) int { return len(a.handIns) - len(b.handIns) }).handIns, most)
+			})
 		}
-		last, returns := o.settle()
-		require.Equal(t, []int{2, 2, 0, 1}, []int{len(last.Paid), last.HandedIn, returns, most})
+	}
+}
+
+// A higher number confirms more of its payer's log, and so leaves less for other payees to bring.
+func TestAPayeeHandsInItsHighestNumbersFirst(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, false)
+		for _, others := range []int{3, 9, 1, 7, 5, 8, 2, 6, 4} {
+			payer := n.newMember(100)
+			for range others {
+				payer.pay(o.gone, 1)
+			}
+			fixture.Must(o.shop.Receive(payer.pay(o.shop, 1)))
+		}
+		n.rush()
+		n.set(manner{room: &Room{Take: 4}}, all...)
+		o.settle()
+		var numbers []uint64
+		for _, r := range o.sent {
+			for _, m := range r.handIns {
+				numbers = append(numbers, m.HandIn.Seq)
+			}
+		}
+		require.Equal(t, []uint64{10, 9, 8, 7, 6, 5, 4, 3, 2, 1, 1}, numbers)
 	})
 }
 
 func TestAPayeeThatIsToldThereIsNoRoomUploadsNothingAndKeepsItsTime(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o, began := newOutage(n, time.Hour), time.Now()
-		o.room = func(_ protocol.Node, q *protocol.Query) protocol.Room {
-			if q.Visit == protocol.ReturnVisit {
-				return protocol.Room{Take: 2}
-			}
-			require.Empty(t, q.HandIns)
-			return protocol.Room{ComeBack: 7000}
-		}
-		last, returns := o.settle()
-		require.Equal(t, []any{2, 1, 7 * time.Second}, []any{len(last.Paid), returns, time.Since(began)})
+		o, began := newOutage(n, true), time.Now()
+		n.set(manner{room: &Room{ComeBack: 7 * time.Second}}, all...)
+		first := o.visit(nil)
+		require.Equal(t, []any{true, 2, 0, 7 * time.Second}, []any{first.Appointment.PutOff(), first.Waiting, o.uploads(), first.ComeBack})
+		n.set(manner{room: &Room{Take: 8}}, all...)
+		last := o.visit(first.Appointment)
+		require.Equal(t, []any{2, 7 * time.Second, true}, []any{len(last.Paid), time.Since(began), last.Appointment == nil})
+		require.Equal(t, 1, o.syncs(), "its refill still stands")
 	})
 }
 
-func TestWithNoRushNoNodeCanPutAPayeeOff(t *testing.T) {
+func TestOnlyHandInsThatWerePassedOverAreSentAgain(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, 0)
-		o.room = noRoom
-		n.Pass(time.Minute)
-		last, returns := o.settle()
-		require.Equal(t, []int{2, 0}, []int{len(last.Paid), returns})
+		o := newOutage(n, false).sellTo(8)
+		n.rush()
+		o.before = func(r request) {
+			if n.set(manner{room: &Room{Take: 10}}, all...); len(r.handIns) == 10 {
+				n.set(manner{room: &Room{Take: 6, ComeBack: 3 * time.Second}}, all...)
+			}
+		}
+		first := o.visit(nil)
+		require.Equal(t, []int{6, 6, 4}, []int{len(first.Paid), first.HandedIn, first.Waiting})
+		require.EqualValues(t, n.Account(o.shop.account()).Balance, first.Account.Balance)
+		require.Equal(t, []int{4, 14}, []int{len(o.visit(first.Appointment).Paid), o.uploads()})
 	})
 }
 
-func TestInARushALiarPutsAPayeeOffOnceAndForAMinute(t *testing.T) {
-	for name, lie := range map[string]func(protocol.Node, *protocol.Query) protocol.Room{
-		"before the upload": noRoom,
-		"after it": func(node protocol.Node, q *protocol.Query) protocol.Room {
-			room := noRoom(node, q)
-			room.Take = 2
-			return room
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(t *testing.T, n *network) {
-				o, began, liar := newOutage(n, time.Hour), time.Now(), protocol.PublicKey{}
-				o.room = func(node protocol.Node, q *protocol.Query) protocol.Room {
-					if liar = cmp.Or(liar, node.Key); node.Key == liar {
-						return lie(node, q)
-					}
-					return protocol.Room{Take: 2}
-				}
-				last, returns := o.settle()
-				require.Equal(t, []any{2, 1, LongestRushWait}, []any{len(last.Paid), returns, time.Since(began)})
-			})
+func TestAPayeeThatIsPutOffStaysAwayForASecondAtLeastAndFor8Then16Then32AtMost(t *testing.T) {
+	for _, told := range []time.Duration{0, time.Hour} {
+		simulate(t, func(t *testing.T, n *network) {
+			o := newOutage(n, true)
+			n.set(manner{room: &Room{ComeBack: told}}, all...)
+			var keeps *Appointment
+			times := map[time.Duration]bool{}
+			for _, most := range []time.Duration{8, 16, 32, 32, 32, 32} {
+				r := o.visit(keeps)
+				require.True(t, max(time.Second, min(told, most*time.Second/2)) <= r.ComeBack && r.ComeBack <= most*time.Second, "told %v, it stays away for %v", told, r.ComeBack)
+				keeps, times[r.ComeBack] = r.Appointment, true
+			}
+			require.Len(t, times, 6, "a crowd would come back as one")
 		})
 	}
 }
 
-func TestUnderTheFirstRulesAPayeeComesBackOnATimer(t *testing.T) {
+func TestAPayeeThatWasPutOffAsksOtherNodesFirst(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		n.Committee = ledgertest.Found(ledgertest.Options{Rules: 1})
-		o, began := newOutage(n, time.Hour), time.Now()
-		first := o.visit(nil)
-		o.visit(first.Appointment)
-		require.Equal(t, []any{first.ComeBack, 2}, []any{time.Since(began), o.reads})
+		o := newShortage(n)
+		var keeps *Appointment
+		var asked []int
+		for range 30 {
+			keeps = o.visit(keeps).Appointment
+			node := o.sent[len(o.sent)-1].node
+			require.NotContains(t, asked[max(0, len(asked)-3):], node)
+			asked = append(asked, node)
+		}
 	})
+}
+
+func TestWithNoRushAPayeeStaysAwayOnlyOnceAnHonestNodeHasHadNoRoom(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newOutage(n, false)
+		n.set(full, all...)
+		first, asked := o.visit(nil), map[int]bool{}
+		for _, r := range o.sent {
+			asked[r.node] = true
+		}
+		require.Equal(t, []any{true, 3}, []any{first.Appointment.PutOff(), len(asked)})
+		uploads := o.uploads()
+		second := o.visit(first.Appointment)
+		require.Equal(t, uploads, o.uploads(), "it now believes the first node that has no room")
+		n.set(manner{}, all...)
+		require.Len(t, o.visit(second.Appointment).Paid, 2)
+	})
+}
+
+func TestAnUrgentSyncNeverStaysAway(t *testing.T) {
+	for _, rush := range []bool{false, true} {
+		simulate(t, func(t *testing.T, n *network) {
+			o, began := newOutage(n, rush), time.Now()
+			n.set(full, all...)
+			r := fixture.Must(o.client().Exchange(n.soon(), o.shop.Device, Plan{Why: Urgent}))
+			require.Equal(t, []any{2, true, time.Duration(0)}, []any{len(r.Paid), r.Appointment == nil, time.Since(began)})
+		})
+	}
 }
 
 func TestAReturnBringsNewsThatNeedsTheDevice(t *testing.T) {
@@ -211,12 +299,12 @@ func TestAReturnBringsNewsThatNeedsTheDevice(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
-				o, began := newOutage(n, time.Hour), time.Now()
+				o, began := newShortage(n), time.Now()
 				first, check := o.visit(nil), c.happen(o)
 				r := o.visit(first.Appointment)
 				check(t, r)
-				require.Equal(t, []any{c.syncs, true}, []any{o.syncs, r.Synced.Rush})
-				require.LessOrEqual(t, time.Since(began), LongestRushWait)
+				require.Equal(t, []any{c.syncs, true}, []any{o.syncs(), r.Synced.Rush})
+				require.LessOrEqual(t, time.Since(began), 8*time.Second)
 			})
 		})
 	}
@@ -224,85 +312,130 @@ func TestAReturnBringsNewsThatNeedsTheDevice(t *testing.T) {
 
 func TestABalanceFromARefillAfterTheReadCountsNoReceiptThatStillWaits(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o, rich := newOutage(n, time.Hour), n.newMember(1000)
+		o, rich := newShortage(n), n.newMember(1000)
 		first := o.visit(nil)
 		rich.pay(o.shop, 500)
 		rich.sync()
-		o.beforeSync = func() { o.payer.sync() }
+		o.before = func(r request) {
+			if r.isSync {
+				o.payer.sync()
+			}
+		}
 		r := o.visit(first.Appointment)
-		require.Equal(t, []any{protocol.Amount(507), 1}, []any{r.Account.Balance, len(r.Settled.Paid)})
+		require.Equal(t, []any{protocol.Amount(507), 1}, []any{r.Account.Balance, len(r.Paid)})
+		o.expectNoReceiptCountedTwice(510)
 	})
+}
+
+// Other payees hand in all the payers' logs before one of the shop's requests, and the room or the signal ends before another.
+func TestWheneverAVisitEndsItsBalanceCountsNoReceiptThatIsShownAsArriving(t *testing.T) {
+	const requests, sales = 6, 150
+	for name, end := range map[string]manner{"the room": full, "the signal": silent} {
+		for i := range requests * requests {
+			othersAt, endsAt := 1+i/requests, 1+i%requests
+			t.Run(fmt.Sprint(name, " ends at ", endsAt, " and others come at ", othersAt), func(t *testing.T) {
+				simulate(t, func(t *testing.T, n *network) {
+					o := newOutage(n, false)
+					payers := []member{o.payer, o.gone}
+					for range 10 {
+						payer := n.newMember(100)
+						for range sales / 10 {
+							fixture.Must(o.shop.Receive(payer.pay(o.shop, 1)))
+						}
+						payers = append(payers, payer)
+					}
+					n.rush()
+					n.set(manner{room: &Room{Take: 4}}, all...)
+					o.before = func(request) {
+						if len(o.sent) == othersAt {
+							for _, payer := range payers[:len(payers)-1] {
+								n.Confirm(fixture.Must(payer.Report()).Command)
+							}
+						}
+						if len(o.sent) == endsAt {
+							n.set(end, all...)
+						}
+					}
+					r, _ := o.client().Exchange(n.soon(), o.shop.Device, Plan{Lines: 5})
+					o.expectNoReceiptCountedTwice(sales + 10)
+					if r.Account != nil {
+						arriving := protocol.Amount(0)
+						for _, m := range fixture.Must(o.shop.Unsettled()) {
+							arriving += m.Entry.Amount
+						}
+						require.LessOrEqual(t, r.Account.Balance+arriving, protocol.Amount(sales+10))
+					}
+				})
+			})
+		}
+	}
 }
 
 func TestAReturnThatLosesSignalGivesNoAccountFromBeforeItsRefill(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, time.Minute)
+		o, rich := newShortage(n), n.newMember(1000)
 		first := o.visit(nil)
-		require.NoError(t, o.client().Await(t.Context(), first.Appointment))
-		o.beforeSync = func() { o.slow = true }
+		rich.pay(o.shop, 500)
+		rich.sync()
+		n.set(manner{}, all...)
+		refilled := false
+		o.before = func(r request) {
+			if refilled = refilled || r.isSync; refilled && !r.isSync {
+				n.set(silent, all...)
+			}
+		}
 		r, err := o.client().Exchange(n.soon(), o.shop.Device, Plan{Keeps: first.Appointment})
 		fixture.WantCode(t, err, protocol.Unavailable)
-		require.Equal(t, []any{true, 2, protocol.Amount(10)}, []any{r.Account == nil, len(r.Settled.Paid), *r.Synced.Balance})
+		require.Equal(t, []any{true, 2, protocol.Amount(510)}, []any{r.Account == nil, len(r.Paid), *r.Synced.Balance})
 	})
 }
 
 func TestASyncThatLosesSignalBeforeItsNewsDoesNotSayThatThereIsNone(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, time.Minute)
-		first := o.visit(nil)
+		o := newOutage(n, true)
 		o.payer.sync()
 		o.gone.sync()
-		time.Sleep(time.Until(o.ends)) // No node wakes it, so it leaves the news out until it has seen that the rush is over.
-		r, err := o.client().Exchange(n.soon(), o.shop.Device, Plan{Keeps: first.Appointment, Lines: 5, Informed: func() { o.slow = true }})
+		r, err := o.client().Exchange(n.soon(), o.shop.Device, Plan{Lines: 5, Refilled: func(Synced) { n.set(silent, all...) }})
 		fixture.WantCode(t, err, protocol.Unavailable)
-		require.Equal(t, []any{protocol.Amount(10), 0, 0}, []any{r.Account.Balance, len(r.News), r.Lines})
-		require.Len(t, fixture.Must(n.client().Exchange(n.soon(), o.shop.Device, Plan{Lines: 5})).News, 2)
+		require.Equal(t, []any{true, true}, []any{r.Refilled, r.Account == nil})
+		require.NotZero(t, fixture.Must(device.FromTable(o.shop.Device, func(t *sales.Table) protocol.Time { return t.Behind })))
+		o.expectNoReceiptCountedTwice(10)
+		n.set(manner{}, all...)
+		require.Len(t, o.visit(nil).News, 2)
 	})
 }
 
 func TestAReturnHandsOverWhatWasPaidMeanwhile(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, time.Hour)
+		o := newShortage(n)
 		first := o.visit(nil)
 		o.shop.pay(o.payer, 1)
 		require.EqualValues(t, 1, o.visit(first.Appointment).Synced.Confirmed)
 	})
 }
 
-func TestInAnEndlessRushAPayeeRefillsEveryQuarterOfAnHourAndHandsInAfterAnHour(t *testing.T) {
+func TestThroughAnHourWithNoRoomAPayeeRefillsEveryQuarterOfItAndThenSettles(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o, began := newOutage(n, 100*time.Hour), time.Now()
-		last, returns := o.settle()
-		require.Len(t, last.Settled.Paid, 2)
-		require.InDelta(t, 60, time.Since(began).Minutes(), 2)
-		require.InDelta(t, 4, returns, 1)
-		require.InDelta(t, 6, o.syncs, 1)
+		o, ends := newShortage(n), time.Now().Add(time.Hour)
+		time.AfterFunc(time.Until(ends), func() { n.set(manner{}, all...) })
+		r, returns := o.settle()
+		require.Equal(t, []int{2, 2}, []int{len(r.Paid), o.uploads()})
+		require.WithinRange(t, time.Now(), ends, ends.Add(32*time.Second))
+		require.InDelta(t, 5, o.syncs(), 1)
+		require.LessOrEqual(t, len(o.sent), returns+o.syncs()+3, "a return in vain costs a node one read")
 	})
 }
 
-func TestInARushADeviceGivesUpOnASlowReadAndStaysAway(t *testing.T) {
+// A ledger that was rolled back answers no read of a later height, and only a sync finds out why.
+func TestADeviceWhoseReturnIsNotAnsweredSyncsNextTime(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		o, began := newOutage(n, 25*time.Second), time.Now()
-		o.slow = true
+		o := newShortage(n)
 		first := o.visit(nil)
-		require.True(t, first.Refilled && first.Account == nil)
-		require.InDelta(t, 20, time.Since(began).Seconds(), 1)
-		n.count() // which waits for the abandoned calls
-		o.slow = false
-		require.Len(t, o.visit(first.Appointment).Settled.Paid, 2)
-		require.Greater(t, time.Since(began), 40*time.Second)
-		require.Equal(t, 2, o.syncs, "the second is for the income from the hand-ins")
-	})
-}
-
-// A ledger that was rolled back answers no read of a later height.
-func TestADeviceThatHasGivenUpTwiceSyncs(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		o := newOutage(n, time.Hour)
-		o.slow = true
-		second := o.visit(o.visit(nil).Appointment)
-		require.Equal(t, 1, o.syncs)
+		n.set(refusing(protocol.Unavailable), all...)
+		second, err := o.client().Exchange(n.soon(), o.shop.Device, Plan{Keeps: first.Appointment})
+		fixture.WantCode(t, err, protocol.Unavailable)
+		n.set(full, all...)
 		o.visit(second.Appointment)
-		require.Equal(t, 2, o.syncs)
+		require.Equal(t, 2, o.syncs())
 	})
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -155,24 +154,26 @@ func TestARoutineSyncPassesSilentNodesAsQuicklyAsAnyUnlessItMayBeOneOfACrowd(t *
 	}
 }
 
-func TestOnlyFreshNoticesOfABusyCommitteeMakeADeviceHoldItsCopies(t *testing.T) {
+func TestOnlyASyncThatMayBeOneOfACrowdSendsItsCopiesOneAtATime(t *testing.T) {
 	for name, c := range map[string]struct {
-		busy        bool
-		age, answer time.Duration
-		uploads     int
+		why     Reason
+		calm    bool
+		answer  time.Duration
+		uploads int
 	}{
-		"it is busy":           {true, 0, 800 * ms, 1},
-		"it is slow even so":   {true, 0, 1500 * ms, 2},
-		"it was, long ago":     {true, 2 * time.Minute, 800 * ms, 3},
-		"there is only a rush": {false, 0, 800 * ms, 3},
+		"it has been away":          {Routine, false, 300 * ms, 2},
+		"its member is waiting":     {ForNews, false, 300 * ms, 3},
+		"it has just seen no crowd": {Routine, true, 300 * ms, 3},
+		"its node is quick":         {Routine, false, 150 * ms, 1},
 	} {
 		simulate(t, func(t *testing.T, n *network) {
-			n.Committee = ledgertest.Found(ledgertest.Options{Now: time.Now})
-			payer := n.newMember(10)
-			notices := n.Notices(c.busy, 0)
-			time.Sleep(c.age)
+			payer, shared := n.newMember(10), Options{Experience: new(Experience)}
+			if c.calm {
+				fixture.Must(n.over(&link{usual: 50 * ms}, shared).Exchange(n.soon(), payer.Device, Plan{}))
+				n.count()
+			}
 			n.set(manner{delay: c.answer}, all...)
-			fixture.Must(n.over(&link{usual: 50 * ms}, Options{Greeting: func(protocol.Node) []byte { return notices }}).Sync(n.soon(), payer.Device, 0))
+			fixture.Must(n.over(&link{usual: 50 * ms}, shared).Exchange(n.soon(), payer.Device, Plan{Why: c.why}))
 			_, uploads := n.count()
 			require.Equal(t, c.uploads, uploads, name)
 		})
@@ -194,20 +195,15 @@ func (j *jam) Connect(ctx context.Context, _ protocol.Node) (time.Duration, erro
 	return 0, errors.Join(errors.New("connection reset"), throttle.Sleep(ctx, 3*time.Second))
 }
 
-func (j *jam) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advice, error) {
-	if _, err := j.Connect(ctx, node); err != nil {
-		return Advice{}, err
-	}
-	return j.outage.Wait(ctx, node, wait)
-}
-
 func TestWhileTheDoorsAreJammedADeviceCallsAboutOnceAMinute(t *testing.T) {
 	for waits, most := range map[bool]time.Duration{false: 80 * time.Second, true: 100 * time.Second} {
 		simulate(t, func(t *testing.T, n *network) {
-			j := &jam{outage: newOutage(n, time.Minute), clears: time.Now().Add(10 * time.Minute)}
+			j := &jam{outage: newOutage(n, true), clears: time.Now().Add(10 * time.Minute)}
 			c, plan := New(n.Founding, j, Options{Random: n.random}), Plan{}
 			if waits {
+				n.set(full, all...)
 				plan.Keeps = j.visit(nil).Appointment
+				n.set(manner{}, all...)
 				require.NoError(t, c.Await(t.Context(), plan.Keeps))
 			}
 			require.Len(t, fixture.Must(c.Exchange(t.Context(), j.shop.Device, plan)).Paid, 2)

@@ -19,6 +19,7 @@ func TestAnExchangeRefillsThenInformsAndSaysWhenToComeBack(t *testing.T) {
 	fixture.Must(shop.Receive(late.pay(shop, 20)))
 	prompt.sync()
 	n.rush()
+	n.set(full, all...)
 
 	var moments []string
 	options := Plan{
@@ -133,6 +134,7 @@ func TestAnExchangeGoesByItsCallersClock(t *testing.T) {
 	shop := n.newMember(10)
 	fixture.Must(shop.Receive(n.newMember(10).pay(shop, 1)))
 	n.rush()
+	n.set(full, all...)
 	plan := Plan{Keeps: shop.reconnect(Plan{}).Appointment}
 	for later, refills := range map[time.Duration]bool{time.Minute: false, time.Hour: true} {
 		kinds, _, err := shop.backup().steps(plan, time.Now().Add(later), protocol.Unavailable.Err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,11 +28,14 @@ type manner struct {
 	status  *protocol.Certificate        // what it shows as its newest
 	idle    bool                         // it passes over the hand-ins that come with a query
 	crowded bool                         // it says that refills are waiting
+	room    *Room                        // what it says of its room
 	alone   bool                         // it gets no honest node's signature on an update
 }
 
 var (
 	dead   = manner{err: errors.New("connection refused")}
+	full   = manner{room: &Room{ComeBack: time.Hour}}
+	roomy  = manner{room: &Room{Take: protocol.MaxHandIns}}
 	silent = manner{delay: 1000 * time.Hour}
 )
 
@@ -46,7 +48,6 @@ type network struct {
 	*ledgertest.Committee
 	t         *testing.T
 	simulated bool
-	busy      atomic.Bool // f+1 nodes sign that they are
 
 	mu      sync.Mutex
 	manners map[int]manner // by place in the committee
@@ -111,7 +112,7 @@ func (n *network) reach(ctx context.Context, node protocol.Node, submits int) cl
 	defer cancel()
 	<-delay.Done()
 	fault := clienttest.Fault{Down: cmp.Or(ctx.Err(), m.err), Lenient: true, Confirm: m.confirm, Answer: m.view, Show: m.status}
-	fault.Idle, fault.Alone, fault.Crowded = m.idle, m.alone, m.crowded
+	fault.Idle, fault.Alone, fault.Crowded, fault.Room = m.idle, m.alone, m.crowded, m.room
 	accomplice := func(other protocol.Node) bool {
 		n.mu.Lock()
 		defer n.mu.Unlock()
@@ -140,10 +141,6 @@ func (n *network) Wait(ctx context.Context, node protocol.Node, wait Wait) (Advi
 	for ends := time.Now().Add(min(wait.For, LongestCall)); ; { // a second at a time, since the node's manner may change
 		wait.For = min(time.Until(ends), time.Second)
 		if advice, err := n.reach(ctx, node, 0).Wait(ctx, node, wait); err != nil || advice.Word != NotYet || !time.Now().Before(ends) {
-			if n.busy.Load() {
-				n.Pass(time.Minute) // so that the notices are not old
-				advice.Notices = n.Notices(true, 0)
-			}
 			return advice, err
 		}
 	}
@@ -177,7 +174,7 @@ func (n *network) newMember(limit protocol.Amount) member {
 	return m
 }
 
-// rush has payers sync in such numbers that payees are told to wait.
+// rush has payers sync in such numbers that the ledger calls it a rush.
 func (n *network) rush() {
 	var payers [10]member
 	for i := range payers {

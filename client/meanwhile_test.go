@@ -133,7 +133,7 @@ func TestASyncCountsAReceiptThatOthersHandInAfterItsRead(t *testing.T) {
 	}{
 		{"before the read", 1, false, 1, 2},
 		{"after the read", 3, false, 2, 6},
-		{"after the read in a rush", 3, true, 1, 4},
+		{"after the read in a rush", 3, true, 2, 6},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			n := newNetwork(t)
@@ -154,9 +154,7 @@ func TestASyncCountsAReceiptThatOthersHandInAfterItsRead(t *testing.T) {
 				return client.Send(n.soon(), r)
 			}))
 			require.Len(t, r.Paid, 1)
-			if !c.rush {
-				require.EqualValues(t, 10, r.Account.Balance)
-			}
+			require.EqualValues(t, 10, r.Account.Balance)
 			require.Equal(t, []any{c.offers, c.requests, c.offers > 1}, []any{offers, requests, r.Synced.Remaining > 0})
 		})
 	}

@@ -14,7 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func TestAPayeeHandsInWhatIsMissingOnceARushIsOver(t *testing.T) {
+func TestAPayeeHandsInWhatIsMissingOnceThereIsRoom(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		prompt, drowned, shop := n.newMember(1000), n.newMember(1000), n.newMember(0)
 		if shop.settle(true); n.calls > 0 {
@@ -24,11 +24,11 @@ func TestAPayeeHandsInWhatIsMissingOnceARushIsOver(t *testing.T) {
 		fixture.Must(shop.Receive(drowned.pay(shop, 20)))
 		prompt.sync()
 		n.rush()
+		n.set(full, all...)
 		if s := shop.settle(false); len(s.Paid) != 1 || s.Waiting != 1 || s.HandedIn != 0 {
 			t.Fatalf("at first: %+v", s)
 		}
-		n.Pass(5 * time.Second)
-		n.Heartbeat()
+		n.set(roomy, all...)
 		if s := shop.backup().settle(false); len(s.Paid) != 1 || s.Waiting != 0 || s.HandedIn != 1 {
 			t.Fatalf("after a while: %+v", s)
 		}
@@ -101,12 +101,13 @@ func TestTwoLiarsCannotTellAPayeeThatItIsPaidOrCheated(t *testing.T) {
 	payer, shop := n.newMember(1000), n.newMember(0)
 	r := fixture.Must(shop.Receive(payer.pay(shop, 5)))
 	n.rush()
+	n.set(full, all...)
 	lie := func(v *protocol.View) {
 		v.Spends[0].Confirmed = true
 		v.Spends[0].Line = &protocol.Line{Kind: protocol.MovedBySpend, From: r.From, To: r.To, Amount: 5, Device: r.Device, Seq: r.Seq, Time: r.Time}
 	}
 	for i := range 40 {
-		n.set(manner{view: lie, alone: i >= 20}, 0, 1)
+		n.set(manner{view: lie, alone: i >= 20, room: full.room}, 0, 1)
 		if s := shop.settle(false); s.Waiting != 1 {
 			t.Fatalf("%+v", s)
 		}
@@ -185,11 +186,10 @@ func TestAReceiptThatCannotBeHandedInIsReportedAndKept(t *testing.T) {
 func TestSettlingAsksNoCommitteeThatTheDeviceKnowsToHaveRetired(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		payer, shop := n.newMember(1000), n.newMember(0)
-		fixture.Must(shop.Receive(payer.pay(shop, 5)))
-		n.rush()
 		calls := func() int {
+			fixture.Must(shop.Receive(payer.pay(shop, 5)))
 			n.count()
-			shop.settle(false)
+			require.Len(t, shop.settle(false).Paid, 1)
 			calls, _ := n.count()
 			return calls
 		}
@@ -227,38 +227,22 @@ func TestHandInsThatANodeDropsAreSubmittedOneByOne(t *testing.T) {
 	}
 }
 
-func TestNotEvenAnEndlessRushKeepsAPayeeWaitingForLong(t *testing.T) {
-	n := newNetwork(t)
-	payer, shop := n.newMember(10), n.newMember(0)
-	fixture.Must(shop.Receive(payer.pay(shop, 1)))
-	for _, c := range []struct {
-		after time.Duration
-		paid  int
-	}{{0, 0}, {50 * time.Minute, 0}, {10 * time.Minute, 1}} {
-		n.Pass(c.after)
-		n.rush()
-		require.Len(t, shop.settle(false).Paid, c.paid)
-		shop = shop.backup() // the wait outlasts a restart
-	}
-}
-
-func TestAPayeeWhoCannotWaitHandsInDuringARush(t *testing.T) {
+func TestARushAloneKeepsNoPayeeWaiting(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(10), n.newMember(0)
 	fixture.Must(shop.Receive(payer.pay(shop, 1)))
 	n.rush()
-	require.Len(t, shop.settle(true).Paid, 1)
+	require.Len(t, shop.settle(false).Paid, 1)
 }
 
-func TestSettlingWithNoReceiptsEndsTheWaitForPayers(t *testing.T) {
+func TestAPayeeWhoCannotWaitHandsInThoughNoNodeHasRoom(t *testing.T) {
 	n := newNetwork(t)
-	shop := n.newMember(0)
-	fixture.Must(shop.Defer(true))
-	n.Pass(time.Hour)
-	shop.settle(false)
-	if waited := fixture.Must(shop.Defer(true)); waited != 0 {
-		t.Fatalf("the next rush would begin with %v of its wait gone", waited)
-	}
+	payer, shop := n.newMember(10), n.newMember(0)
+	fixture.Must(shop.Receive(payer.pay(shop, 1)))
+	n.rush()
+	n.set(full, all...)
+	require.Empty(t, shop.settle(false).Paid)
+	require.Len(t, shop.settle(true).Paid, 1)
 }
 
 func TestATillThatOnlySettlesRemembersALostDeviceForTheNewLifetime(t *testing.T) {

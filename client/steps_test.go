@@ -135,6 +135,7 @@ func TestEveryForkThatATillWasShownIsReportedOnceItsFirstSideIsIn(t *testing.T) 
 		fixture.WantCode(t, errOf(shop.Receive(twin.pay(shop, 2))), protocol.Forked)
 	}
 	n.rush()
+	n.set(full, all...)
 	require.Equal(t, 2, shop.settle(false).Waiting)
 	shop.expectBalance(0)
 	shop.settle(true)

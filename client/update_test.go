@@ -38,7 +38,7 @@ func (w watcher) Read(ctx context.Context, node protocol.Node, query []byte) ([]
 	return w.network.Read(ctx, node, query)
 }
 
-func TestInARushOneUpdateAtTheSyncsHeightTellsAPayeeEverything(t *testing.T) {
+func TestWithNoRoomOneUpdateAtTheSyncsHeightTellsAPayeeEverything(t *testing.T) {
 	n := newNetwork(t)
 	early, late, shop := n.newMember(1000), n.newMember(1000), n.newMember(0)
 	for _, payer := range []member{late, early, late, early} {
@@ -47,6 +47,7 @@ func TestInARushOneUpdateAtTheSyncsHeightTellsAPayeeEverything(t *testing.T) {
 	}
 	early.sync()
 	n.rush()
+	n.set(full, all...)
 	var queries []*protocol.Query
 	r := fixture.Must(n.watched(func(q *protocol.Query) { queries = append(queries, q) }).Exchange(n.soon(), shop.Device, Plan{}))
 	require.Equal(t, []int{1, 2, 2}, []int{len(queries), len(r.Settled.Paid), r.Settled.Waiting})
@@ -111,7 +112,7 @@ func TestOnePayersReceiptsAreHandedInATailApart(t *testing.T) {
 	require.Equal(t, []int{3, 2, 0}, []int{len(s.Paid), s.HandedIn, submits})
 }
 
-func TestOutsideARushAPayeeThatStillWaitsComesBackSoon(t *testing.T) {
+func TestAPayeeWhoseReceiptIsHandedInAndStillWaitsComesBackSoon(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(1000), n.newMember(0)
 	for range protocol.MaxTailEntries + 1 {
@@ -120,12 +121,7 @@ func TestOutsideARushAPayeeThatStillWaitsComesBackSoon(t *testing.T) {
 	fixture.Must(shop.Receive(device.WithoutStretches(payer.pay(shop, 1))))
 	r := fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{}))
 	require.InDelta(t, 15, r.ComeBack.Seconds(), 7.5)
-
-	// That wait was for a gap, so it does not use up the payers' turn in a later rush.
-	fixture.Must(shop.Receive(n.newMember(10).pay(shop, 1)))
-	n.Pass(2 * time.Hour)
-	n.rush()
-	require.Zero(t, shop.settle(false).HandedIn)
+	require.False(t, r.Appointment.PutOff())
 }
 
 func TestALostDeviceAsksForNoUpdateAndLearnsWhoPaidIt(t *testing.T) {
@@ -141,7 +137,8 @@ func TestALostDeviceAsksForNoUpdateAndLearnsWhoPaidIt(t *testing.T) {
 		func() Settled { return fixture.Must(c.Exchange(n.soon(), shop.Device, Plan{})).Settled },
 	} {
 		fixture.Must(shop.Receive(payer.pay(shop, 1)))
-		n.rush() // in which a lost device hands in all the same, since it may not be back
+		n.rush()
+		n.set(full, all...) // A lost device hands in all the same, since it may not be back.
 		require.Equal(t, payer.account(), settle().Paid[0].From)
 	}
 }
@@ -182,20 +179,6 @@ func TestACallerThatWantsMoreNewsThanAPageGetsAPage(t *testing.T) {
 	fixture.Must(c.Exchange(n.soon(), n.newMember(0).Device, Plan{Lines: protocol.MaxPage + 1}))
 }
 
-func TestARushThatLeftNothingMissingDoesNotUseUpThePayersTurn(t *testing.T) {
-	n := newNetwork(t)
-	payer, shop := n.newMember(10), n.newMember(0)
-	fixture.Must(shop.Receive(payer.pay(shop, 1)))
-	payer.sync()
-	n.rush()
-	require.Len(t, shop.settle(false).Paid, 1)
-	fixture.Must(n.client().Exchange(n.soon(), shop.Device, Plan{Why: Returning}))
-	n.Pass(2 * time.Hour)
-	fixture.Must(shop.Receive(payer.pay(shop, 1)))
-	n.rush()
-	require.Zero(t, shop.settle(false).HandedIn)
-}
-
 func TestEveryForkIsReportedAndAProofIsKeptIfSignalIsLost(t *testing.T) {
 	n := newNetwork(t)
 	shop, cheats := n.newMember(0), []member{n.newMember(10), n.newMember(10)}
@@ -205,6 +188,7 @@ func TestEveryForkIsReportedAndAProofIsKeptIfSignalIsLost(t *testing.T) {
 		fixture.WantCode(t, errOf(shop.Receive(twin.pay(shop, 2))), protocol.Forked)
 	}
 	n.rush()
+	n.set(full, all...)
 	shop.settle(false)
 	require.Len(t, fixture.Must(shop.Rivals()), 2, "the receipts that they contradict must go first")
 	for _, cheat := range cheats {

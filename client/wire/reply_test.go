@@ -2,15 +2,19 @@ package wire
 
 import (
 	"bytes"
+	"encoding/hex"
 	"io"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
 )
 
 func TestALiarsLongReplyIsReadOnlyWhereAnHonestOneCanBeLong(t *testing.T) {
-	for _, kind := range []byte{frameHealth, frameRefusal, frameCrowded, frameNotices, 200} {
+	for _, kind := range []byte{frameHealth, frameRefusal, frameCrowded, frameRoom, 200} {
 		reply := appendFrame(appendFrame(nil, kind, make([]byte, MaxReplyBytes-100)), frameResult, nil)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -35,4 +39,23 @@ func TestALongResultTakesLittleMoreMemoryThanItsSize(t *testing.T) {
 		_, err := ReadReply(bytes.NewReader(reply[:cut]))
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	}
+}
+
+func TestARoomTravelsInAFrameOfItsOwnThatMayGrow(t *testing.T) {
+	sent := Reply{Room: &client.Room{PassedOver: 2, Take: 300, ComeBack: 7 * time.Second}, Result: []byte{0xaa}}
+	require.Equal(t, "0900000008"+"0002"+"012c"+"00001b58"+"0400000001aa", hex.EncodeToString(sent.Encode()))
+	room := sent.Encode()[frameHeader:][:roomBytes]
+	read := func(kind byte, content []byte) (Reply, error) {
+		return ReadReply(bytes.NewReader(appendFrame(appendFrame(nil, kind, content), frameResult, sent.Result)))
+	}
+	for _, content := range [][]byte{room, append(room, 1)} {
+		got, err := read(frameRoom, content)
+		require.Equal(t, []any{sent, nil}, []any{got, err})
+	}
+	_, err := read(frameRoom, room[:roomBytes-1])
+	require.Error(t, err)
+
+	const earlierNotices = 7
+	got, err := read(earlierNotices, room)
+	require.Equal(t, []any{Reply{Result: sent.Result}, nil}, []any{got, err}, "a node of an earlier release sets no limit")
 }

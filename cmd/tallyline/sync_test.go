@@ -14,12 +14,14 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func TestSyncWaitOutlastsItsTimeoutAndReportsWhatEveryVisitLearnt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := ledgertest.New(t)
-		nodes := client.New(c.Roster(), clienttest.Nodes{Committee: c}, client.Options{})
+		transport := &clienttest.Nodes{Committee: c}
+		nodes := client.New(c.Roster(), transport, client.Options{})
 		sync := func(d *device.Device) *device.Device {
 			fixture.Must(nodes.Sync(t.Context(), d, 10_00))
 			return d
@@ -42,7 +44,8 @@ func TestSyncWaitOutlastsItsTimeoutAndReportsWhatEveryVisitLearnt(t *testing.T) 
 			}
 			sync(payer)
 		}
-		time.AfterFunc(15*time.Second, func() { c.Pass(time.Minute) })
+		roomAt := time.Now().Add(15 * time.Second)
+		transport.Room, transport.Faulty = &client.Room{ComeBack: 4 * time.Second}, func(protocol.Node) bool { return time.Now().Before(roomAt) }
 
 		ctx, timeOut := context.WithCancel(t.Context())
 		s := &session{Client: nodes, ctx: ctx, device: till, flags: &accessFlags{timeout: cli.Duration(time.Second)}, watchdog: time.AfterFunc(time.Second, timeOut)}

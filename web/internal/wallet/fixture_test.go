@@ -46,6 +46,7 @@ type phone struct {
 	pages  *orderedtest.Pages // nil for a backup
 	erased bool
 	link   atomic.Pointer[link]
+	nodes  *unhedged // whose Fault a test may set between calls
 }
 
 type link func(deliver func()) error
@@ -77,9 +78,10 @@ func (n town) open(lists map[string]*device.Memory) *phone {
 		p.pages = new(orderedtest.Pages)
 		lists[deviceList] = &device.Memory{Rows: ordered.Paged(p.pages)}
 	}
+	p.nodes = &unhedged{clienttest.Nodes{Committee: n.Committee, Link: carry}}
 	p.Wallet = fixture.Must(Open(Config{
 		Rows:   lists[deviceList].Store(),
-		Roster: n.Founding, Transport: unhedged{clienttest.Nodes{Committee: n.Committee, Link: carry}}, Now: n.Now,
+		Roster: n.Founding, Transport: p.nodes, Now: n.Now,
 		Erase: func() error { p.erased = true; return nil },
 		Storage: func(name string) device.Storage {
 			if lists[name] == nil {

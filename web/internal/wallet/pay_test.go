@@ -69,24 +69,15 @@ func TestFetchingNeverLowersTheGrantOfTheDeviceThatFetches(t *testing.T) {
 	require.GreaterOrEqual(t, main.view().Remaining, before-2_00)
 }
 
-func TestAFetchHandsReceiptsInEvenInARush(t *testing.T) {
+func TestAFetchHandsReceiptsInThoughTheNodesHaveNoRoom(t *testing.T) {
 	n := newTown(t)
 	stall, customer, mill := n.member(), n.member(), n.member()
 	stall.take(customer.pay(stall.ask("100"), 0), nil)
 	request := mill.ask("600")
-	var payers []*phone
-	for range 10 {
-		payers = append(payers, n.member())
-	}
-	n.Pass(2 * time.Second)
-	for _, payer := range payers {
-		for range 500 {
-			fixture.Must(payer.device.Spend(device.Bill{To: customer.Wallet.account(), Amount: 1}))
-		}
-		payer.sync()
-	}
+	n.rush()
+	stall.nodes.Room = &client.Room{ComeBack: time.Minute}
 	stall.sync()
-	require.Zero(t, stall.funds().Balance, "a routine sync leaves the receipt to its payer")
+	require.Zero(t, stall.funds().Balance, "a routine sync comes back later")
 	stall.pay(request, 0)
 }
 

@@ -244,25 +244,20 @@ func (n town) rush() {
 	}
 }
 
-func TestAWalletThatSkippedItsNewsInARushSaysSo(t *testing.T) {
+func TestAWalletThatSkippedItsNewsInACrowdSaysSo(t *testing.T) {
 	n, ctx := newTown(t), t.Context()
 	stall, payer := n.member(), n.member()
 	payer.pay(stall.ask("5"), 0)
 	payer.sync()
 	n.rush()
-	view, sales := stall.sync(), 1
-	if len(view.Payments) > 0 { // one sync in sixteen reads in spite of a rush
-		payer.pay(stall.ask("5"), 0)
-		payer.sync()
-		view, sales = stall.sync(), 2
-	}
-	require.Len(t, view.Payments, sales-1)
-	require.Equal(t, []any{protocol.Amount(sales * 5_00), true}, []any{view.Balance, view.HistoryBehind})
+	stall.nodes.Crowded = true
+	view := stall.sync()
+	require.Equal(t, []any{0, protocol.Amount(5_00), true}, []any{len(view.Payments), view.Balance, view.HistoryBehind})
 	require.Contains(t, exportOf(stall.Wallet), "incomplete")
 	require.True(t, fixture.Must(stall.HasNews(ctx, None{})))
 	for range 2 { // with news, and with none
 		fixture.Must(stall.Sync(ctx, SyncWish{Read: true}))
-		require.Equal(t, []any{sales, false}, []any{len(stall.view().Payments), stall.view().HistoryBehind})
+		require.Equal(t, []any{1, false}, []any{len(stall.view().Payments), stall.view().HistoryBehind})
 		require.NotContains(t, exportOf(stall.Wallet), "incomplete")
 		require.False(t, fixture.Must(stall.HasNews(ctx, None{})))
 		stall.sync()

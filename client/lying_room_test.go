@@ -1,0 +1,129 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A lie is how a node behaves towards one request.
+type lie func(request) manner
+
+func always(m manner) lie { return func(request) manner { return m } }
+
+var liesAboutRoom = map[string]lie{
+	"stay away":         always(full),
+	"come back at once": always(manner{room: &Room{}}),
+	"no room after all": func(r request) manner {
+		if len(r.handIns) > 0 {
+			return full
+		}
+		return roomy
+	},
+	"takes one at a time":    always(manner{room: &Room{Take: 1}}),
+	"takes four at a time":   always(manner{room: &Room{Take: 4}}),
+	"takes all and drops it": always(manner{room: roomy.room, idle: true}),
+	"drops four at a time":   always(manner{room: &Room{Take: 4}, idle: true}),
+	"takes all and hangs": func(r request) manner {
+		if len(r.handIns) > 0 {
+			return silent
+		}
+		return roomy
+	},
+}
+
+// meets makes liars of the first nodes that the shop turns to, which is its worst luck. It returns a test of whether a node is one.
+func (o *outage) meets(lies ...lie) (isLiar func(node int) bool) {
+	var liars []int
+	o.before = func(r request) {
+		if len(liars) < len(lies) && !slices.Contains(liars, r.node) {
+			liars = append(liars, r.node)
+		}
+		if i := slices.Index(liars, r.node); i >= 0 {
+			o.set(lies[i](r), r.node)
+		}
+	}
+	return func(node int) bool { return slices.Contains(liars, node) }
+}
+
+func TestLiarsNeitherHoldReceiptsUpNorMakeAPayeeFloodHonestNodes(t *testing.T) {
+	const receipts = 12
+	play := func(name string, lies ...lie) {
+		for _, rush := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", rush ", rush), func(t *testing.T) {
+				t.Parallel()
+				simulate(t, func(t *testing.T, n *network) {
+					o, began := newOutage(n, false).sellTo(receipts-2), time.Now()
+					if rush {
+						n.rush()
+					}
+					n.set(roomy, all...)
+					isLiar := o.meets(lies...)
+					r, returns := o.settle()
+					require.Equal(t, []any{receipts, rush}, []any{len(r.Paid), r.Synced.Rush})
+					// Each liar may put the payee off once in a rush. On a quiet day it costs no more than a node that is silent.
+					mostReturns, mostTime := 0, 5*time.Second
+					if rush {
+						mostReturns, mostTime = len(lies), []time.Duration{8, 8 + 16}[len(lies)-1]*time.Second+15*time.Second
+					}
+					require.LessOrEqual(t, returns, mostReturns)
+					require.LessOrEqual(t, time.Since(began), mostTime)
+					// A node that hangs earns copies for f others, as with any request.
+					require.LessOrEqual(t, o.sum(func(r request) int { return map[bool]int{false: len(r.handIns)}[isLiar(r.node)] }), 2*receipts)
+					require.LessOrEqual(t, o.sum(func(r request) int { return map[bool]int{false: 1}[isLiar(r.node)] }), receipts+8)
+				})
+			})
+		}
+	}
+	for first, one := range liesAboutRoom {
+		play(first, one)
+		for second, other := range liesAboutRoom {
+			play(first+", then "+second, one, other)
+		}
+	}
+}
+
+func TestLiarsWhoCallAPayeeBackAtOnceSendItToHonestNodesHardlyMoreOften(t *testing.T) {
+	visits := func(liars ...int) (honest int) {
+		simulate(t, func(t *testing.T, n *network) {
+			o := newOutage(n, true)
+			n.set(manner{room: &Room{ComeBack: 20 * time.Second}}, all...)
+			n.set(manner{room: &Room{}}, liars...)
+			time.AfterFunc(10*time.Minute, func() { n.set(roomy, all...) })
+			o.settle()
+			honest = o.sum(func(r request) int { return map[bool]int{false: 1}[slices.Contains(liars, r.node)] })
+		})
+		return honest
+	}
+	require.LessOrEqual(t, visits(0, 1), visits()*11/10)
+}
+
+func TestTwoLiarsHideNeitherAPauseNorASettledReceiptBeyondOneReturn(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o, began := newOutage(n, true), time.Now()
+		o.meets(always(full), always(full))
+		first := o.visit(nil)
+		o.payer.sync()
+		o.shop.rank(protocol.Pause, 0)
+		r := o.visit(first.Appointment)
+		require.Equal(t, []any{1, protocol.Paused}, []any{len(r.Paid), r.Synced.Refusal})
+		require.LessOrEqual(t, time.Since(began), 8*time.Second)
+	})
+}
+
+func TestAPayeeWhoseNextNodesHaveLostPowerSettlesAtAnother(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o := newShortage(n)
+		first, began := o.visit(nil), time.Now()
+		n.set(roomy, all...)
+		o.meets(always(silent), always(silent))
+		require.Len(t, o.visit(first.Appointment).Paid, 2)
+		require.Less(t, time.Since(began), 30*time.Second)
+	})
+}
