@@ -12,6 +12,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
+// promisedDelay is SECURITY.md's bound on how long lying nodes delay receipts.
+const promisedDelay = 110 * time.Second
+
 // A lie is how a node behaves towards one request.
 type lie func(request) manner
 
@@ -85,6 +88,31 @@ func TestLiarsNeitherHoldReceiptsUpNorMakeAPayeeFloodHonestNodes(t *testing.T) {
 		play(first, one)
 		for second, other := range liesAboutRoom {
 			play(first+", then "+second, one, other)
+		}
+	}
+}
+
+// A liar may answer just before the shop would turn to another node, and a shop that a timer has brought back is patient.
+func TestTwoSlowLiarsHoldABusyShopUpFor110SecondsAtMost(t *testing.T) {
+	const receipts = 200
+	for name, second := range liesAboutRoom {
+		for _, delay := range []time.Duration{900 * ms, 7900 * ms, 8500 * ms} {
+			t.Run(fmt.Sprint(name, " in ", delay), func(t *testing.T) {
+				t.Parallel()
+				simulate(t, func(t *testing.T, n *network) {
+					o, began := newOutage(n, false).sellTo(receipts-2), time.Now()
+					n.rush()
+					n.set(roomy, all...)
+					o.meets(always(full), func(r request) manner {
+						m := second(r)
+						m.delay = max(m.delay, delay)
+						return m
+					})
+					r, _ := o.settle()
+					require.Len(t, r.Paid, receipts)
+					require.Less(t, time.Since(began), promisedDelay)
+				})
+			})
 		}
 	}
 }

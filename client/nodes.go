@@ -16,6 +16,31 @@ func (c *Client) shun(node protocol.Node) {
 	c.shunned[node.Key] = time.Now().Add(shunFor)
 }
 
+// A stay is how long one node has taken over a client's hand-ins.
+type stay struct {
+	node  protocol.PublicKey
+	took  time.Duration
+	until time.Time // when it last answered
+}
+
+// A stay lasts for longestStay, or for stayHandshakes on a line where moving costs more.
+const longestStay, stayHandshakes = 16 * time.Second, 20
+
+// handedIn notes that the node which served last has had some hand-ins since a time, and shuns it once its stay is over.
+// Otherwise a liar could keep a busy shop for many minutes, by taking a few at a time and answering just in time.
+func (c *Client) handedIn(since time.Time) {
+	longest := max(longestStay, stayHandshakes*c.usualHandshake())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stay.node != c.served.Key {
+		c.stay = stay{node: c.served.Key}
+	}
+	c.stay.took += min(time.Since(since), time.Since(c.stay.until)) // Calls may overlap.
+	if c.stay.until = time.Now(); c.stay.took >= longest {
+		c.shunned[c.served.Key], c.stay = time.Now().Add(shunFor), stay{}
+	}
+}
+
 // keepTo has the client ask a node first next time, since it has a connection there.
 func (c *Client) keepTo(node protocol.Node) {
 	c.mu.Lock()
