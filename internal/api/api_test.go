@@ -29,7 +29,6 @@ type echo struct{}
 
 func (echo) Submit(_ context.Context, command []byte) ([]byte, error) { return command, nil }
 func (echo) Read(_ context.Context, query []byte) ([]byte, error)     { return query, nil }
-func (echo) LadenNotices() []byte                                     { return nil }
 func (echo) Crowded() bool                                            { return false }
 func (echo) Wait(context.Context, client.Wait, Waiter) (client.Advice, error) {
 	return client.Advice{}, nil

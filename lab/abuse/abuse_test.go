@@ -54,6 +54,4 @@ func TestAFloodGoesOnUntilItHasHadItsEffect(t *testing.T) {
 	require.NotZero(t, counts["abuse_confirmed"])
 }
 
-func (*starved) LadenNotices() []byte { return nil }
-
 func (*starved) Crowded() bool { return false }
