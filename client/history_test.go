@@ -4,8 +4,10 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,4 +131,32 @@ func (s failingStore) Update(f func(ordered.Writer) error) error {
 		}
 		return errDisk
 	})
+}
+
+// A handshake that has waited in a node's queue makes the line seem slow at first.
+func TestOnAFastLineAHistorysPagesGrowToTheLongest(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		s := newStall(n)
+		s.sell(4 * protocol.MaxPage)
+		require.NoError(t, s.refresh(NewestLines))
+		var pages []int
+		c := New(n.Founding, queued{watcher{n, func(q *protocol.Query) { pages = append(pages, q.PageSize()) }}}, Options{Random: n.random})
+		for fixture.Must(s.Statement()).Lacks() {
+			fixture.Must(c.Fill(n.soon(), s.Device))
+		}
+		require.Less(t, pages[0], protocol.MaxPage)
+		require.True(t, slices.IsSorted(pages), pages)
+		require.Equal(t, protocol.MaxPage, pages[len(pages)-2])
+	})
+}
+
+// A queued is a watcher whose handshakes are slow, and whose answers take no time.
+type queued struct{ watcher }
+
+func (queued) Connect(context.Context, protocol.Node) (time.Duration, error) { return time.Second, nil }
+
+func (q queued) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
+	answer, err := q.watcher.Read(ctx, node, query)
+	Receiving(ctx, len(answer), len(answer))
+	return answer, err
 }
