@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -46,33 +48,62 @@ func keepUpRush(t *testing.T, c *browsertest.Committee) (end func()) {
 	return end
 }
 
-func TestLong_AWalletWaitsOutARushAndThenSettlesItsReceiptWithNoSync(t *testing.T) {
+// withNoRoom returns a node's reply, with any room that it offers taken back, and reports whether it offered some.
+func withNoRoom(reply []byte) (altered []byte, offered bool) {
+	for rest := bytes.NewReader(reply); rest.Len() > 0; {
+		r, err := wire.ReadReply(rest)
+		if err != nil {
+			return reply, false
+		} else if r.Room != nil {
+			r.Room, offered = &client.Room{ComeBack: 2 * time.Second}, true
+		}
+		altered = append(altered, r.Encode()...)
+	}
+	return altered, offered
+}
+
+// The payer never syncs, so only the wallet can settle its receipts.
+func TestLong_InARushAWalletSettlesAtOnceOrComesBackByItselfWhenThereIsRoom(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
-	stall.Press("Get paid", "8", "Show my request")
-	paid := fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))))
-	stall.phone.SetOnline(false)
-	stall.paste(paid.Receipt)
-	stall.Press("Done")
-	stall.See("On its way to you")
+	sellWithNoSignal := func(price string) {
+		stall.phone.SetOnline(false)
+		stall.Press("Get paid", price, "Show my request")
+		stall.paste(fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode())))).Receipt)
+		stall.Press("Done")
+		stall.See("On its way to you")
+	}
+	expectSettled := func(balance string) {
+		stall.Until("the receipt to settle", `() => !document.body.innerText.includes("On its way to you")`)
+		stall.See("Up to date", balance)
+	}
+	sellWithNoSignal("8")
+	keepUpRush(t, c)
+	stall.phone.SetOnline(true)
+	expectSettled("8.00")
 
-	var commands atomic.Int64
+	sellWithNoSignal("3")
+	var hasRoom atomic.Bool
+	var putOffs, commands atomic.Int64
 	stall.phone.Network.Tamper(func(_ *http.Request, sent, reply []byte) []byte {
 		if request, _ := wire.DecodeRequest(sent); request.WithoutQuery().Method == wire.Submit {
 			commands.Add(1)
 		}
+		if altered, offered := withNoRoom(reply); offered && !hasRoom.Load() {
+			putOffs.Add(1)
+			return altered
+		}
 		return reply
 	})
-	endRush := keepUpRush(t, c)
 	stall.phone.SetOnline(true)
 	stall.Until("a sync", `async () => (await import("/wallet/state.js")).state.link === "idle"`)
 	stall.Eval(`async () => { await (await import("/wallet/sync.js")).sync() }`) // after any that is queued
-	stall.See("On its way to you")
-	c.Sync(tom)
-	endRush()
 	commands.Store(0)
-	stall.Until("the receipt to settle", `() => !document.body.innerText.includes("On its way to you")`)
-	stall.See("Up to date", "8.00")
-	require.Zero(t, commands.Load())
+	putOffs.Store(0)
+	require.Eventually(t, func() bool { return putOffs.Load() >= 2 }, time.Minute, 10*time.Millisecond, "it comes back by itself")
+	stall.See("On its way to you")
+	require.Zero(t, commands.Load(), "it comes back with reads alone")
+	hasRoom.Store(true)
+	expectSettled("11.00")
 }
