@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"slices"
@@ -136,6 +137,22 @@ func TestAShopHearsOfEachPaymentWithoutPolling(t *testing.T) {
 		require.Less(t, time.Since(paid), client.LongestCall/2, "it heard only when its call ended")
 		c.await("the seats to be free", func() bool { return seated() == 0 })
 	}
+}
+
+func TestOnlyAnAccountsOwnKeysMayWaitForItsNews(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	shop, neighbour := c.enrol(), c.enrol()
+	require.NoError(t, shop.sync(c.ctx))
+	c.update(0, shop, protocol.Query{})
+	q := protocol.Query{Kind: protocol.QueryUpdate, Account: shop.Account, Newest: true, Since: shop.client.Newest().Height, Limit: 1}
+	wait := func(key ed25519.PrivateKey) (client.Advice, error) {
+		return c.transport.Wait(c.ctx, c.Roster.Charter.Nodes[0], client.Wait{Query: c.query(0, key, q), For: 100 * time.Millisecond})
+	}
+	for _, key := range []ed25519.PrivateKey{neighbour.Key, fixture.Key("stranger"), c.Steward} {
+		_, err := wait(key)
+		fixture.WantCode(t, err, protocol.NotAllowed)
+	}
+	require.Equal(t, client.NotYet, fixture.Must(wait(shop.Key)).Word)
 }
 
 func TestANodeThatRetiresSendsAwayThoseWhoWaitForNews(t *testing.T) {
