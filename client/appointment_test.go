@@ -26,6 +26,7 @@ type outage struct {
 
 	// before, if it is set, is called before a node is given a request. It may change the node's manner.
 	before func(request)
+	luck   func(int64) int64 // for Options.Random
 
 	mu   sync.Mutex
 	sent []request
@@ -39,7 +40,7 @@ type request struct {
 }
 
 func newOutage(n *network, rush bool) *outage {
-	o := &outage{network: n, shop: n.newMember(1000), payer: n.newMember(1000), gone: n.newMember(10)}
+	o := &outage{network: n, luck: n.random, shop: n.newMember(1000), payer: n.newMember(1000), gone: n.newMember(10)}
 	fixture.Must(o.shop.Receive(o.payer.pay(o.shop, 7)))
 	fixture.Must(o.shop.Receive(o.gone.pay(o.shop, 3)))
 	if rush {
@@ -104,7 +105,7 @@ func (o *outage) Read(ctx context.Context, node protocol.Node, query []byte) ([]
 	return o.network.Read(ctx, node, query)
 }
 
-func (o *outage) client() *Client { return New(o.Founding, o, Options{Random: o.random}) }
+func (o *outage) client() *Client { return New(o.Founding, o, Options{Random: o.luck}) }
 
 func (o *outage) visit(keeps *Appointment) Exchanged {
 	o.t.Helper()
@@ -181,12 +182,12 @@ func TestAPayeeHandsInItsHighestNumbersFirst(t *testing.T) {
 func TestAPayeeThatIsToldThereIsNoRoomUploadsNothingAndKeepsItsTime(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o, began := newOutage(n, true), time.Now()
-		n.set(manner{room: &Room{ComeBack: 7 * time.Second}}, all...)
+		n.set(manner{room: &Room{ComeBack: 4 * time.Second}}, all...)
 		first := o.visit(nil)
-		require.Equal(t, []any{true, 2, 0, 7 * time.Second}, []any{first.Appointment.PutOff(), first.Waiting, o.uploads(), first.ComeBack})
+		require.Equal(t, []any{true, 2, 0, 4 * time.Second}, []any{first.Appointment.PutOff(), first.Waiting, o.uploads(), first.ComeBack})
 		n.set(manner{room: &Room{Take: 8}}, all...)
 		last := o.visit(first.Appointment)
-		require.Equal(t, []any{2, 7 * time.Second, true}, []any{len(last.Paid), time.Since(began), last.Appointment == nil})
+		require.Equal(t, []any{2, 4 * time.Second, true}, []any{len(last.Paid), time.Since(began), last.Appointment == nil})
 		require.Equal(t, 1, o.syncs(), "its refill still stands")
 	})
 }
@@ -207,16 +208,16 @@ func TestOnlyHandInsThatWerePassedOverAreSentAgain(t *testing.T) {
 	})
 }
 
-func TestAPayeeThatIsPutOffStaysAwayForASecondAtLeastAndFor8Then16Then32AtMost(t *testing.T) {
+func TestAPayeeThatIsPutOffStaysAwayForASecondAtLeastAndAtFirstOnlyBriefly(t *testing.T) {
 	for _, told := range []time.Duration{0, time.Hour} {
 		simulate(t, func(t *testing.T, n *network) {
 			o := newOutage(n, true)
 			n.set(manner{room: &Room{ComeBack: told}}, all...)
 			var keeps *Appointment
 			times := map[time.Duration]bool{}
-			for _, most := range []time.Duration{8, 16, 32, 32, 32, 32} {
+			for _, most := range []time.Duration{8 * time.Second, 16 * time.Second, 32 * time.Second, LongestRushWait, LongestRushWait, LongestRushWait} {
 				r := o.visit(keeps)
-				require.True(t, max(time.Second, min(told, most*time.Second/2)) <= r.ComeBack && r.ComeBack <= most*time.Second, "told %v, it stays away for %v", told, r.ComeBack)
+				require.True(t, max(time.Second, min(told, most/2)) <= r.ComeBack && r.ComeBack <= most, "told %v, it stays away for %v", told, r.ComeBack)
 				keeps, times[r.ComeBack] = r.Appointment, true
 			}
 			require.Len(t, times, 6, "a crowd would come back as one")
@@ -420,7 +421,7 @@ func TestThroughAnHourWithNoRoomAPayeeRefillsEveryQuarterOfItAndThenSettles(t *t
 		time.AfterFunc(time.Until(ends), func() { n.set(manner{}, all...) })
 		r, returns := o.settle()
 		require.Equal(t, []int{2, 2}, []int{len(r.Paid), o.uploads()})
-		require.WithinRange(t, time.Now(), ends, ends.Add(32*time.Second))
+		require.WithinRange(t, time.Now(), ends, ends.Add(LongestRushWait))
 		require.InDelta(t, 5, o.syncs(), 1)
 		require.LessOrEqual(t, len(o.sent), returns+o.syncs()+3, "a return in vain costs a node one read")
 	})

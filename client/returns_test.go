@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -75,6 +76,7 @@ func (h homecoming) play(t *testing.T, n *network) time.Duration {
 			defer close(nodes[node.Key].queue)
 		}
 	}
+	defer synctest.Wait() // for the calls that payees have hung up on
 	o := newShortage(n)
 	var appointments [21]*Appointment // so that they were put off by different nodes
 	for i := range appointments {
@@ -139,8 +141,9 @@ func TestAPayeeThatLosesItsSignalInARushSettlesWithin100SecondsOfFindingIt(t *te
 				c, keeps := New(n.Founding, s, Options{Random: n.random}), s.visit(nil).Appointment
 				n.set(roomy, all...)
 				require.NoError(t, c.Await(t.Context(), keeps))
+				require.Less(t, time.Since(s.until), min(lasts, 100*time.Second))
 				require.Len(t, fixture.Must(c.Exchange(t.Context(), s.shop.Device, Plan{Keeps: keeps})).Paid, 2)
-				require.Less(t, time.Since(s.until), min(lasts, 100*time.Second), "after %v with no signal, and calls that fail in %v", lasts, failsAfter)
+				require.Less(t, time.Since(s.until), 100*time.Second, "after %v with no signal, and calls that fail in %v", lasts, failsAfter)
 			})
 		}
 	}

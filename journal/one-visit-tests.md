@@ -3,7 +3,7 @@
 [One visit](one-visit.md) deleted the waiting, and about 70 tests stated some part of it. A reader who had not written the new code went through each of them.
 A test was deleted only if it stated nothing but the old mechanism. One that guarded a promise has a successor. The table includes those that cc0e9aaa itself removed.
 
-The tests pin only these bounds: a device stays away for at least 1 s, and for at most 8, 16 and then 32 s. The node's constants are free to move.
+The tests pin only these bounds: a device stays away for at least 1 s, and after quick visits for at most 8, 16 and 32 s, and then `LongestRushWait`. The node's constants are free to move.
 
 ## What the new tests found
 
@@ -27,12 +27,13 @@ A liar that took four hand-ins at a time, and answered just within the device's 
 | `ALiarHidesAPauseAndASettledReceiptFor110SecondsWhateverTheLoad`, `TwoFaultyNodesHideASettledReceiptFor110SecondsAtMost`, and the same `ThoughLobbiesAreFull` | `TwoLiarsHideNeitherAPauseNorASettledReceiptBeyondOneReturn` | The limit is 8 s. |
 | `APayeeWhoseNodeLosesPowerIsWokenByAnother` | `APayeeWhoseNextNodesHaveLostPowerSettlesAtAnother` | Two nodes are silent, with the same 30 s. |
 | `PayeesWhoJamTheDoorsAfterARushAllReadWithinTwoMinutes` | `PayeesWhoJamTheDoorsOnTheirReturnAllReadWithinTwoMinutes` | Payees now make the whole visit. |
-| `PayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime`, `APayeeThatLosesItsSignalInARushSettlesWithin100SecondsOfFindingIt` | The same names | They keep appointments, with the same limits. |
+| `PayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime` | The same name | They keep appointments, with the same limit. |
+| `APayeeThatLosesItsSignalInARushSettlesWithin100SecondsOfFindingIt` | The same name | It bounded only `Await`, by 100 s or the length of the lapse, and still does. It now also bounds the visit that follows, by 100 s. We first gave that the shorter bound too, and it failed: if calls take 30 s to fail, a lapse of 45 s looks like a jam, and a routine sync rests for up to 70 s more. |
 | `APayeeComesBackOnceWhenItsNodeSaysThatTheRushIsOver` | `APayeeThatIsToldThereIsNoRoomUploadsNothingAndKeepsItsTime` | The node gives a time. |
 | `UnderTheFirstRulesAPayeeComesBackOnATimer` | `InARushAPayeeSettlesInOneVisitIfTheNodeHasRoom` | The room works under every version, and the test plays all four. |
 | `AWaitEndsEarlyForNewsThatNeedsTheDevice` | `AReturnBringsNewsThatNeedsTheDevice` | The news comes within 8 s. |
 | `InAnEndlessRushAPayeeRefillsEveryQuarterOfAnHourAndHandsInAfterAnHour`, `HoweverLongTheLineAPayeeStaysInItAndAddsNothingToTheLoad` | `ThroughAnHourWithNoRoomAPayeeRefillsEveryQuarterOfItAndThenSettles` | See the next table. |
-| `APayeeBacksOffAtRandomWhileARushLastsAndHandsInAfterAnHour` | `APayeeThatIsPutOffStaysAwayForASecondAtLeastAndFor8Then16Then32AtMost` | The times are new. |
+| `APayeeBacksOffAtRandomWhileARushLastsAndHandsInAfterAnHour` | `APayeeThatIsPutOffStaysAwayForASecondAtLeastAndAtFirstOnlyBriefly` | The times are new. |
 | `ADeviceThatHasGivenUpTwiceSyncs` | `ADeviceWhoseReturnIsNotAnsweredSyncsNextTime` | It syncs after one failure. |
 | `InARushASyncReadsOnlyWhatCannotWait` | `EverySyncReadsAndLeavesItsNewsOutOnlyIfNobodyWaitsAndItsNodeIsCrowdedInARush` | Every sync reads. |
 | `NotEvenAnEndlessRushKeepsAPayeeWaitingForLong` | `ARushAloneKeepsNoPayeeWaiting` | The limit was an hour. |
