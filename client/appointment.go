@@ -45,6 +45,9 @@ func (c *Client) appoint(x *exchange, took time.Duration) (*Appointment, time.Du
 			a.putOffs = x.plan.Keeps.putOffs
 		}
 		longest := min(firstLongestAway<<min(a.putOffs, 8)+awayPerWait*took, LongestRushWait)
+		if a.putOffs < x.device.Roster().Committee().F() { // These may all be liars, who can draw a visit out.
+			longest = min(longest, max(LongestRushWait-took, leastAway*2))
+		}
 		if a.putOffs++; x.room.ComeBack > longest {
 			wait = c.between(longest*3/4, longest)
 		} else {

@@ -155,3 +155,39 @@ func TestAPayeeWhoseNextNodesHaveLostPowerSettlesAtAnother(t *testing.T) {
 		require.Less(t, time.Since(began), 30*time.Second)
 	})
 }
+
+// A payee stays away for longer after a slow visit, and a liar can draw a visit out before it says that it has no room.
+func TestTwoLiarsWhoDrawAVisitOutBeforeTheyPutAShopOffHoldItUpFor110SecondsAtMost(t *testing.T) {
+	const receipts = 120
+	slowly := func(delay time.Duration, rounds int) lie {
+		return func(request) manner {
+			if rounds--; rounds < 0 {
+				return manner{delay: delay, room: full.room}
+			}
+			return manner{delay: delay, room: &Room{Take: 4}}
+		}
+	}
+	for _, first := range []int{0, 5, 17} {
+		for second := range 4 {
+			t.Run(fmt.Sprint(first, " rounds, then ", second), func(t *testing.T) {
+				t.Parallel()
+				simulate(t, func(t *testing.T, n *network) {
+					o, began := newOutage(n, false).sellTo(receipts-2), time.Now()
+					n.rush()
+					n.set(roomy, all...)
+					drawsOut := slowly(900*ms, first)
+					o.meets(func(r request) manner {
+						if r.isSync {
+							return manner{}
+						}
+						return drawsOut(r)
+					}, slowly(7900*ms, second))
+					o.luck = func(n int64) int64 { return n - 1 } // so that each wait is the longest
+					r, _ := o.settle()
+					require.Len(t, r.Paid, receipts)
+					require.Less(t, time.Since(began), promisedDelay)
+				})
+			})
+		}
+	}
+}

@@ -15,6 +15,9 @@ A liar that took four hand-ins at a time, and answered just within the device's 
 | Double the least that a device hands in, with each round | Not tried. Honest nodes would be sent more than they had asked for, and it does nothing against a liar that takes all and drops them. |
 | Leave a node that has taken 16 s in all over hand-ins | Chosen. The worst case fell from 564 s to 39 s. It costs a long hand-in one connection for every 16 s. |
 
+**[Bug 3481](bugs/3481-a-liar-earned-a-longer-wait-by-being-slow.md).** The longest time away was then made to grow with the length of the visit, which a liar can draw out. Two held a shop up for 144 s.
+For a device's first f returns, the visit and the wait now last 48 s together.
+
 **The test of bug 1500 now passes.** With two nodes silent and 100 s of work for the other five, the last payee reads after 100 s, and the limit is 120. The crowd, the nodes and the limit are as they were, but the payees now keep appointments. It is a model of the door, and not a run of the federation.
 
 ## Replaced
