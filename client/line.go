@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -36,21 +37,15 @@ type line struct {
 	mu        sync.Mutex
 	handshake time.Duration // the one that the estimate began from
 	step      int
-	dropped   time.Time // when it last cut a call off
+	dropped   atomic.Int64 // the Unix time at which it last cut a call off
 }
 
 func (c *Client) line() *line { return &c.options.Experience.line }
 
 // lately reports whether the line has cut a call off in the last minute.
-func (l *line) lately() bool { return time.Since(l.dropped) < time.Minute }
+func (l *line) lately() bool { return time.Since(time.Unix(l.dropped.Load(), 0)).Abs() < time.Minute }
 
-// lineDrops is that too, for a caller without the lock.
-func (c *Client) lineDrops() bool {
-	l := c.line()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.lately()
-}
+func (c *Client) lineDrops() bool { return c.line().lately() }
 
 // usualHandshake is how long connecting takes on this line, or 0. A client that was told nothing has only its own
 // handshakes to go by, which may have been slow for a crowd. It takes them for the line's once that has cut a call.
@@ -64,18 +59,15 @@ func (c *Client) usualHandshake() time.Duration {
 	return min(c.options.Handshake, slowestHandshake)
 }
 
-// lineIsThin reports whether handshakes would hold one another up, so that nodes should be tried one at a time.
-func (c *Client) lineIsThin() bool { return c.usualHandshake() > shortestStep }
+// lineIsThin reports whether handshakes would hold one another up, or be cut off together, so that nodes should be tried one at a time.
+func (c *Client) lineIsThin() bool { return c.usualHandshake() > shortestStep || c.lineDrops() }
 
 // Step returns how many bytes a request or its answer should carry, if the caller can choose.
 func (c *Client) Step() int {
 	l := c.line()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.step == 0 {
-		return MostStep
-	}
-	return l.step
+	return cmp.Or(l.step, MostStep)
 }
 
 // step is Client.Step, as of the exchange's last answer.
@@ -100,9 +92,12 @@ func isBulky(kind protocol.QueryKind) bool {
 }
 
 // outgrows reports whether a question was planned for a good deal more than a step is now.
-func (c *Client) outgrows(ctx context.Context) bool {
+func (c *Client) outgrows(ctx context.Context) bool { return plannedFor(ctx) > c.Step()*5/4 }
+
+// plannedFor returns what was given to Sized, or 0.
+func plannedFor(ctx context.Context) int {
 	planned, _ := ctx.Value(sizedKey{}).(int)
-	return planned > c.Step()*5/4
+	return planned
 }
 
 // timeFor returns the longest that some bytes can take, on a line that has just carried a handshake.
@@ -113,8 +108,6 @@ func timeFor(bytes int, handshake time.Duration) time.Duration {
 	return min(handshake*time.Duration(bytes)/handshakeBytes, slowestByte*time.Duration(bytes))
 }
 
-func (l *line) stepTime() time.Duration { return stepTimeFor(l.handshake) }
-
 func stepTimeFor(handshake time.Duration) time.Duration {
 	return min(max(3*handshake, shortestStep), longestStep)
 }
@@ -123,43 +116,44 @@ func stepTimeFor(handshake time.Duration) time.Duration {
 func (l *line) seenTime(bytes int) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.stepTime() * 3 / 2 * time.Duration(bytes) / time.Duration(max(l.step, 1))
+	return stepTimeFor(l.handshake) * 3 / 2 * time.Duration(bytes) / time.Duration(max(l.step, 1))
 }
 
 // shook starts the estimate afresh if a handshake shows another line than before. The first may have
 // waited in a node's queue, so the best that the device has timed counts instead, unless that is 0.
+// On a line that drops, what the cuts have taught is kept, and a slow handshake has probably waited for signal.
 func (l *line) shook(handshake, best time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.step != 0 && handshake <= 2*l.handshake+quickHandshake/2 && l.handshake <= 2*handshake+quickHandshake/2 {
+	if l.lately() {
+		l.handshake = min(l.handshake, handshake)
+		return
+	} else if l.step != 0 && handshake <= 2*l.handshake+quickHandshake/2 && l.handshake <= 2*handshake+quickHandshake/2 {
 		return
 	}
 	if l.handshake = handshake; l.step == 0 && best > 0 {
 		handshake = min(handshake, best)
 	}
-	l.step = max(firstStep, int(MostStep*l.stepTime()/max(timeFor(MostStep, handshake), l.stepTime())))
+	l.step = max(firstStep, int(MostStep*stepTimeFor(l.handshake)/max(timeFor(MostStep, handshake), stepTimeFor(l.handshake))))
 }
 
 // carried takes in a call that was answered. A slow one leaves the step as it is, since the node may have been the cause.
 func (l *line) carried(bytes int, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	aim := l.stepTime()
+	aim := stepTimeFor(l.handshake)
 	if l.lately() { // The shorter a step, the less of a spell is lost with it.
 		aim /= 3
 	}
-	if l.step != 0 {
-		l.step = min(max(l.step, int(time.Duration(bytes)*aim/max(took, aim/2))), MostStep)
-	}
+	l.step = min(max(l.step, int(time.Duration(bytes)*aim/max(took, aim/2))), MostStep)
 }
 
-// cut takes in a call that broke off while it was moving so many bytes, and reports whether a shorter one might have got through.
-func (l *line) cut(bytes int, took time.Duration) bool {
+// cut takes in a call that broke off while it was moving so many bytes, unless a shorter one would have fared no better.
+func (l *line) cut(bytes int, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if bytes <= LeastStep || took < briefestCut {
-		return false
+	if bytes > LeastStep && took >= briefestCut {
+		l.step = max(LeastStep, min(l.step, bytes)/2)
+		l.dropped.Store(time.Now().Unix())
 	}
-	l.step, l.dropped = max(LeastStep, min(l.step, bytes)/2), time.Now()
-	return true
 }

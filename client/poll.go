@@ -150,11 +150,11 @@ func (p *poll[T]) failures(cause error) (down, busy, other int) {
 }
 
 // undecided explains why time ran out. It is always Unavailable, so that no single node's refusal is taken for the committee's.
-func (p *poll[T]) undecided(cause error, ownLine bool) error {
+func (p *poll[T]) undecided(cause error, trouble Trouble) error {
 	down, busy, _ := p.failures(cause)
 	n, why := len(p.replies), "the committee did not answer in time"
 	switch {
-	case ownLine:
+	case trouble == SlowLine:
 		why = "this device's connection is too slow, or keeps dropping"
 	case down == n:
 		why = "no node of the committee can be reached (if that lasts while you have signal, they may have moved: ask a steward for the handovers)"
@@ -162,6 +162,8 @@ func (p *poll[T]) undecided(cause error, ownLine bool) error {
 		why = fmt.Sprintf("%d of the committee's %d nodes cannot be reached, and it needs %d to confirm anything", down, n, p.committee.Quorum())
 	case busy > p.committee.F():
 		why = "the committee is too busy"
+	case trouble != NotAnswering:
+		why = "no answer came in time, perhaps because the signal is weak"
 	}
 	err := undecidedError{refusal: protocol.Errorf(protocol.Unavailable, "%s; nothing is lost, so try again later", why), cause: cause, down: down}
 	if r := p.commonest(protocol.NotCleared); r != nil {

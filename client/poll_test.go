@@ -66,6 +66,6 @@ func TestATimeOutBlamesOnlyWhatMoreThanFNodesShow(t *testing.T) {
 		"ddddddd": "no node", "dddA": "3 of the", "bbb": "too busy", "ddbbAut": "did not answer",
 	} {
 		p := pollOf(replies, false)
-		require.ErrorContains(t, p.undecided(context.DeadlineExceeded, false), want)
+		require.ErrorContains(t, p.undecided(context.DeadlineExceeded, NotAnswering), want)
 	}
 }

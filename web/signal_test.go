@@ -24,8 +24,8 @@ func TestLong_AWalletSaysWhyItCannotSyncAndSavesASettingAllTheSame(t *testing.T)
 		})
 		ada.Reload()
 	}
-	hold(func([]byte) bool { return true }) // as in a crowd, no node shakes hands
-	ada.See("Cooperative busy")
+	hold(func([]byte) bool { return true }) // as in a crowd or on a weak line, no node shakes hands
+	ada.See("Connecting…")
 	hold(func(sent []byte) bool { return len(sent) > 0 }) // as with no quorum, none confirms
 	ada.See("Not answering")
 

@@ -7,7 +7,7 @@ import { call } from "../common/core.js";
 export const profile = encodeURIComponent(new URLSearchParams(location.search).get("wallet") ?? "main");
 
 export const state = {
-  link: "idle", // idle, syncing, offline, slow, busy, silent or failed
+  link: "idle", // idle, syncing, offline, slow, connecting, busy, silent or failed
   syncError: undefined,
   synced: { began: -1, short: false }, // the last sync that worked
   storageAtRisk: false,

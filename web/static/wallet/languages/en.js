@@ -24,7 +24,7 @@ export default {
   notYet: "Not yet",
 
   tabs: { label: "Main", home: "Wallet", history: "History", settings: "Settings" },
-  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", slow: "Weak signal", behind: "History incomplete", lost: "Reported lost", date: "Not connected", silent: "Not answering", failed: "Not synced" },
+  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", connecting: "Connecting…", busy: "Cooperative busy", slow: "Weak signal", behind: "History incomplete", lost: "Reported lost", date: "Not connected", silent: "Not answering", failed: "Not synced" },
   status: { saved: "On its way", pending: "Not checked", confirmed: "Confirmed", refused: "Not paid" },
   kinds: {
     advance: "Advance from the cooperative", repayment: "Advance paid back", dues: "Monthly dues", sales_dues: "Dues on your sales", write_off: "Debt written off",

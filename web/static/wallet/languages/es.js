@@ -24,7 +24,7 @@ export default {
   notYet: "Todavía no",
 
   tabs: { label: "Principal", home: "Cartera", history: "Historial", settings: "Ajustes" },
-  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", slow: "Señal débil", behind: "Historial incompleto", lost: "Dado por perdido", date: "Sin conexión", silent: "No responde", failed: "Sin actualizar" },
+  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", connecting: "Conectando…", busy: "Cooperativa ocupada", slow: "Señal débil", behind: "Historial incompleto", lost: "Dado por perdido", date: "Sin conexión", silent: "No responde", failed: "Sin actualizar" },
   status: { saved: "En camino", pending: "Sin comprobar", confirmed: "Confirmado", refused: "No pagado" },
   kinds: {
     advance: "Anticipo de la cooperativa", repayment: "Anticipo devuelto", dues: "Cuota mensual", sales_dues: "Cuota sobre tus ventas", write_off: "Deuda condonada",

@@ -19,13 +19,13 @@ const warnDaysBefore = 4;
 /** More payments than these may take several steps to send, which the screen counts down. */
 const longLog = 50;
 const recountMs = 1000;
-const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], slow: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], date: ["warn", "clock"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
+const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], connecting: ["info", "sync"], busy: ["info", "sync"], slow: ["info", "sync"], behind: ["info", "sync"], lost: ["warn", "alert"], date: ["warn", "clock"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
 
 const daysLeft = () => Math.floor((state.expires - Date.now()) / dayMs);
 
 const doubtsDate = () => ["offline", "silent"].includes(state.link) && dateAdvice();
 
-const isSendingLongLog = () => state.unsent > longLog && ["syncing", "slow", "busy"].includes(state.link);
+const isSendingLongLog = () => state.unsent > longLog && ["syncing", "slow", "connecting", "busy"].includes(state.link);
 
 export function home(_, signal) {
   if (isSendingLongLog()) { // a sync brings no view until it ends
