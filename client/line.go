@@ -59,8 +59,8 @@ func (c *Client) usualHandshake() time.Duration {
 	return min(c.options.Handshake, slowestHandshake)
 }
 
-// lineIsThin reports whether handshakes would hold one another up, or be cut off together, so that nodes should be tried one at a time.
-func (c *Client) lineIsThin() bool { return c.usualHandshake() > shortestStep || c.lineDrops() }
+// lineIsThin reports whether handshakes would hold one another up, so that nodes should be tried one at a time.
+func (c *Client) lineIsThin() bool { return c.usualHandshake() > shortestStep }
 
 // Step returns how many bytes a request or its answer should carry, if the caller can choose.
 func (c *Client) Step() int {
