@@ -101,6 +101,16 @@ func TestLongJobsGetThroughALineThatLapsesWithoutAWord(t *testing.T) {
 	}
 }
 
+// The first page is too long, and signal lapses while the device shakes hands with f+1 nodes to ask for a shorter one.
+func TestAJobGoesOnThoughALapseEndsAllItsHandshakes(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, l := n.withBacklog(600), n.lapsing(200, 300*ms, 4*time.Second, 6*time.Second)
+		payer.sync()
+		l.awaitSpell(2600 * ms)
+		require.NoError(t, readHistory(t, l.client(), payer))
+	})
+}
+
 func TestADeviceThatNoNodeHasAnsweredDoesNotBlameTheCommittee(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		payer, l := n.newMember(10), n.lapsing(200, 20*ms, time.Second, time.Hour)

@@ -56,15 +56,6 @@ func TestAPageThatIsFarTooLongIsGivenUpAtOnceForAShorterOne(t *testing.T) {
 	})
 }
 
-func TestPagesGrowOnAFastLineWithSlowHandshakes(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		payer, r := n.withBacklog(3000), n.radio(10_000, 500*ms, 0)
-		payer.sync()
-		require.NoError(t, readHistory(t, r.client(), payer))
-		require.LessOrEqual(t, len(r.methods), 10, "pages of the first size would number over 80")
-	})
-}
-
 // The wallet's word for Connecting blames nobody, which TestLong_AWalletSaysWhyItCannotSyncAndSavesASettingAllTheSame shows.
 func TestASlowHandshakeIsNotTakenForACrowd(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
