@@ -34,17 +34,18 @@ var ErrResize error = protocol.Errorf(protocol.Unavailable, "the request is too 
 
 // A line is the estimate. The zero value takes the line to be good.
 type line struct {
-	mu        sync.Mutex
-	handshake time.Duration // the one that the estimate began from
-	step      int
-	dropped   atomic.Int64 // the Unix time at which it last cut a call off
+	mu            sync.Mutex
+	handshake     time.Duration // the one that the estimate began from
+	step          int
+	used, dropped atomic.Int64 // the Unix times at which a call was last sent, and last cut off
 }
 
 func (c *Client) line() *line { return &c.options.Experience.line }
 
-// lately reports whether the line has cut a call off in the last minute.
-func (l *line) lately() bool { return time.Since(time.Unix(l.dropped.Load(), 0)).Abs() < time.Minute }
+func since(unix *atomic.Int64) time.Duration { return time.Since(time.Unix(unix.Load(), 0)).Abs() }
 
+// lately and lineDrops report whether the line has cut a call off in the last minute.
+func (l *line) lately() bool      { return since(&l.dropped) < time.Minute }
 func (c *Client) lineDrops() bool { return c.line().lately() }
 
 // usualHandshake is how long connecting takes on this line, or 0. A client that was told nothing has only its own
@@ -125,7 +126,7 @@ func (l *line) seenTime(bytes int) time.Duration {
 func (l *line) shook(handshake, best time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.lately() {
+	if l.used.Store(time.Now().Unix()); l.lately() {
 		l.handshake = min(l.handshake, handshake)
 		return
 	} else if l.step != 0 && handshake <= 2*l.handshake+quickHandshake/2 && l.handshake <= 2*handshake+quickHandshake/2 {
