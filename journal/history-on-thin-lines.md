@@ -6,7 +6,7 @@ A line of history took over 200 bytes, a page was always 2,000 lines, and each p
 
 ## The rules
 1. A node deflates a statement or an update of 4 KB or more for a device that asks. The device inflates it to the bytes that were signed.
-2. A page of history, the news, a page of fates and a batch of hand-ins are each one step of the line. History goes by the bytes a line of the last page.
+2. A page of history, the news, a page of fates and a batch of hand-ins are each one step of the line. History goes by the bytes a line of the last page. If a node announces far more than a step, the page is given up at once for a shorter one. A node's word alone can raise the estimate to 256 bytes a line, and no further.
 3. History comes from one node. It begins no page while another question is out, but waits five seconds at most.
 4. Hand-ins give way to a sync that is waiting, and the batch on its way is dropped. A sync's first batch is exempt, unless a timer began that sync, so that a till which is always paying still hands in.
 5. `serve` counts a sync only once no line is missing.
@@ -70,6 +70,10 @@ Each run fetches 10,000 lines from seven nodes, through a relay that caps the ra
 | several pages between two reads of the news | On 2G, `serve` took 106 s for those lines, and not 86. |
 
 A new device with nodes of 00f66016 gets its lines as they are signed, in pages that follow the line: 41 s for 10,000 at 600 kbit/s. A device of 00f66016 reads new nodes as before.
+
+After [the changes for silent lapses](thin-lines.md#silent-lapses), `statement` fetched a batch's 10,000 lines on 2G from four nodes in 59 s, with 107 KB down, in each of three runs. So did the build before them. That is 1.38 times what the bytes down need. We did not measure `sync` and `serve` again.
+
+Pages once seemed to stay at 57 lines on a fast mock line with a slow handshake. The step grows by the bytes that a transport reports through `Receiving`, so it cannot grow over a mock that reports none. The real transports report them, and over those the pages double each time.
 
 ## Left out
 - Progress is a count of lines and the date that they reach, and not a share of the whole, since nodes do not count an account's lines.

@@ -11,7 +11,7 @@ A wallet's routine sync took five round trips: TCP, TLS, an empty call, the sync
    It at most doubles after a call that was answered, and halves when one is cut. A slow answer never shrinks it, since the node may be the cause.
    A request that was planned for a better line comes back unsent, and is planned again. So a good line starts with full segments, and a device need remember nothing.
 2. **A transfer of over 4 KiB has the line to itself** ([`call.go`](../client/call.go)). When it is overdue, the client shakes hands with one more node.
-   If that handshake is slow too, the line is to blame, and the transfer gets more time. Otherwise that node gets a copy.
+   If that handshake is slow too, the line is to blame, and the transfer gets more time. Otherwise that node gets a copy, or [a shorter step](#silent-lapses).
    An answer earns its time as it comes, and only if its size fits the question. It is alone for one step's time, or for 30 s if the line is seen to be busy.
 3. **Timeouts count silence.** That holds for a call, for a command's `--timeout`, and at the node, where each byte earns 2 ms. A staller now loses its connection after one minute, and not five.
 4. **The first request carries the question** ([`early.go`](../client/early.go)). The node streams the confirmation, and then the answer. The client plans its read as before, and
@@ -71,6 +71,47 @@ So these changes and version 4 cost the burst nothing that shows, and gain it no
 - A wallet took 28 pages of history where the test allowed 27. A page is now as long as the line allows, so their number does not show whether one was fetched twice. The test now demands that each begins further on than the last, within as many lines as before. Four copies on two cores took 29 to 33 pages, and no line twice.
 - In `lie-yes` no node rejected a forged command. The liars had made only five proposals, with 170 forgeries. Three more runs each of this build and 00f66016, side by side, all had over 1,000 forged and 3,000 rejected. We take it for starvation, which is not proven. The test is unchanged.
 
+## Silent lapses
+
+Bugs [3320](bugs/3320-history-that-is-not-deflated.md), [3321](bugs/3321-a-slow-line-is-called-busy.md) and [3322](bugs/3322-a-silent-lapse-blames-the-committee.md) showed that the rules knew a cut only when it reset the connection.
+We simulated 18 lines from 10 to 10,000 kbit/s: 7 steady, 4 with resets and 7 with silent lapses, as in [`lapse_test.go`](../client/lapse_test.go). Each carried 1,500 payments up, and their history down, both plain and deflated.
+A line that drops was begun at seven moments of its spell. That makes 252 commands, each with the usual 30 s of patience. The runs vary a little, and these are the last.
+
+| | cc0e9aaa | Now |
+|---|---|---|
+| Commands that timed out | 59 | 2 |
+| Of those, how many blamed the committee | 42 | 0 |
+| Commands that said at some time that nodes were not answering | 106 | 5 |
+| Plain history at 20 kbit/s | timed out | 155 s, where its bytes need 146 |
+| Deflated history at 56 kbit/s, reset every 2.5 s | 79 to 103 s | 44 to 49 s |
+| Payments on that line | 122 to 150 s | 83 to 100 s |
+| Payments at 200 kbit/s with 4 s of signal in 10, if they met a lapse | 21 to 80 s, and two of five timed out | 28 to 91 s |
+| Plain history at 10 Mbit/s, with round trips of 500 ms | 3 s | **5 s** |
+
+The last row is the price of giving up a first page that the line could have carried.
+
+Each change was also taken out by itself, before the last one was made. Five or six commands then timed out with all the others in place. Differences of under 5% in the total time are noise.
+
+| The change | Without it |
+|---|---|
+| A page that is announced at far more than a step is asked for again with fewer lines. | 30 commands timed out. |
+| An answer that has begun and is overdue halves the step at once, and is replaced and not copied. | 21 said that nodes were not answering, and not 5. |
+| So does an upload, if one gauge was far slower than the next. | 4% more time, and a command in the test of lapses timed out. |
+| While the line drops, a handshake does not start the estimate afresh. | 7 to 9% more time. |
+| A node that answers is no longer shunned for a call that the line lost. | 17% more time, since each page opened a connection. |
+| While the line drops, a quiet call ends after 3 s and two handshakes, and not 16 s. | 2 to 6% more time, and the test of lapses failed one run in four. |
+| An answer that times out half way counts as a cut. | No more time, but the test of lapses failed four runs in four. |
+| Bytes that are coming count as progress for two minutes, even if they are slower than the line. | A slow answer from the only node in reach timed out. |
+| Only a question's first seven calls count as progress. | An answer that no spell can carry was not given up in five minutes. |
+| A device that was let in during the last 15 s joins a fourth queue after 5 s, and not 20. | Five commands timed out, and not two. |
+
+The second, third, sixth and last do not apply to a sync that may be one of a crowd.
+
+We tried two more, and took them out. Halving an upload at its first copy whenever the line had lately dropped gained nothing.
+Trying nodes one at a time on such a line sped the payments with resets every 2.5 s, to 63 to 71 s, but took 7% longer over silent lapses.
+
+Through real relays on a crowded machine, 10,000 payments crossed the cut line in 88 s, and their history in 31 s. On 3G with a slow liar, p99 was 2.75 s. On 2G with a dead node and one that answers junk, it was **18.1 s**. These are single runs.
+
 ## What we did not choose
 
 None of these was built, so they have no numbers.
@@ -94,10 +135,12 @@ None of these was built, so they have no numbers.
 
 ## What stays
 
-- On 2G a device that first meets a lying node cannot be informed in 15 s, since one try takes over 7. With a dead node and a liar, an early build took 21 to 27 s at p99.
+- On 2G a device that first meets a lying node cannot be informed in 15 s, since one try takes over 7. With a dead node and a liar, an early build took 21 to 27 s at p99, and this one takes 18. A spare connection would hide the second handshake, but every sync of a crowd would pay for it.
 - Nothing shows how far an upload has got. If the gauge is wrong, a second copy shares the line, and the first goes on.
 - A liar can hold up a steward's bulk read for 30 s, since such a page may be of any size.
-- If signal lapses without a word, a small call still waits for its 16 s. With 4 s of signal in every 10, 3,000 payments got through in 45 to 50 s, but one statement in three timed out, and blamed the committee.
+- If a silent lapse ends all of a command's first three handshakes, it tries a fourth node only after 20 s, since that looks just like a crowd. The command may time out, and then blames nobody.
+- For a minute after a large transfer is lost, a device puts delays down to its own line, even if a liar or a stalled committee was the cause.
+- If no honest node is in reach, liars that trickle an answer can hold a command for some minutes on a good line. On a thin one they can hold a bulk read for as long as the length that they announce would need.
 - One hand-in cannot be cut. It has up to 501 entries, and needs a spell that is long enough for them.
 - The ledger's [budget for very long logs](../docs/protocol.md#budgets) takes only full segments. A device that has used up its own 2 MiB therefore sends full ones, whatever its line.
 - A line with round trips of over 100 ms looks like a thin one at first, so a long log takes one or two more commands than it did, however fast the line is.
