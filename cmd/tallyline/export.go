@@ -81,19 +81,27 @@ func (w *watchedFile) Read(b []byte) (int, error) {
 }
 
 func verifyCommand() *cobra.Command {
-	var charter string
+	var charter, proof string
 	cmd := &cobra.Command{
-		Use:   "verify --charter FILE JOURNAL",
-		Short: "Check that an exported journal is what the committee signed",
-		Long: `Check that an exported journal is, byte for byte, what the committee signed.
+		Use:   "verify --charter FILE {--proof FILE | JOURNAL}",
+		Short: "Check that a proof of payment, or an exported journal, is what the committee signed",
+		Long: `Check that a proof of payment, or an exported journal, is what the committee signed.
 
-It needs no key and no network. Use a charter that did not come with the journal,
-and read the date: an old export passes too.`,
-		Args: cobra.ExactArgs(1),
+It needs no key and no network. Use a charter that did not come with the file, and read
+the date: an old file passes too. It knows of an accepted loss only from the handovers that
+are kept beside the charter. With signal, "tallyline committee show" brings those up to date.`,
+		Example: `  tallyline verify --charter charter.json --proof rent.proof
+  tallyline verify --charter charter.json books.journal`,
+		Args: cobra.MaximumNArgs(1),
 		RunE: runE(func(_ *cobra.Command, args []string) (cli.Result, error) {
+			if (proof == "") == (len(args) == 0) {
+				return nil, cli.Usagef("give either --proof FILE or a journal")
+			}
 			roster, err := cli.ReadCharter(charter)
 			if err != nil {
 				return nil, err
+			} else if proof != "" {
+				return verifyProof(roster, proof)
 			}
 			file, err := os.Open(args[0])
 			if err != nil {
@@ -111,6 +119,7 @@ and read the date: an old export passes too.`,
 		}),
 	}
 	cmd.Flags().StringVar(&charter, "charter", "", charterHelp)
+	cmd.Flags().StringVar(&proof, "proof", "", "the `FILE` with a proof of payment")
 	cli.Require(cmd, "charter")
 	return cmd
 }

@@ -19,8 +19,8 @@ and refills the grant.
 A refusal or a failure exits with status 1, and a mistake in the command line with 2.`
 
 	section(root, "With no signal:", payCommand(), requestCommand(), billsCommand(), termsCommand(), receiveCommand(), refundCommand(), standingCommands(),
-		receiptCommand(), paymentsCommand(), statusCommand(), noticesCommand())
-	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand(), serveCommand())
+		receiptCommand(), paymentsCommand(), statusCommand(), noticesCommand(), verifyCommand())
+	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand(), proveCommand(), serveCommand())
 	section(root, "Accounts and devices:",
 		cli.Group("account", "Open, find, limit, pause, suspend and close accounts",
 			openCommand(), importCommand(), undoImportCommand(), inviteCommand(), acceptCommand(), listCommand(), checkCommand(), limitsCommand(), replaceRecoveryCommand()),
@@ -31,7 +31,7 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 		cli.Group("levy", "Set and charge the members' dues", setLevyCommand(), chargeDuesCommand()),
 		cli.Group("cooperative", "Pay from the cooperative's account", payOutCommand(), makeGoodCommand()),
 		cli.Group("reserve", "Set how much the cooperative's account may advance for what lost devices hold"),
-		proofCommand(), exportCommand(), verifyCommand(),
+		proofCommand(), exportCommand(),
 		cli.Group("charter", "Found a ledger: make stewards' keys, and draft and sign its charter",
 			keygenCommand(), draftCharterCommand(), showCharterCommand(), signCharterCommand()),
 		cli.Group("order", "Approve proposals in the inbox, or sign orders as files",
