@@ -59,12 +59,18 @@ type Extract struct {
 	From, Until protocol.Time // Until is not included, and 0 means no end
 	Limit       int           // 0 means all
 	Newest      bool          // first
+	Through     uint64        // the last height to include, or 0 for a recent one
 	// After is where to start, and moves on with each line that is yielded. It is not for Newest.
 	After Bookmark
 }
 
 // Extract yields the lines of an extract, fetching pages as they are needed. If its period has only just ended, it first waits as AwaitClose does.
 func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line, error] {
+	return r.NamedExtract(ctx, x, nil)
+}
+
+// NamedExtract is Extract. Unless names is nil, it keeps there the names that came with the page of the line being yielded.
+func (r Reader) NamedExtract(ctx context.Context, x *Extract, names *protocol.Names) iter.Seq2[protocol.Line, error] {
 	return func(yield func(protocol.Line, error) bool) {
 		if err := r.client.AwaitClose(ctx, x.Until); err != nil {
 			yield(protocol.Line{}, err)
@@ -82,7 +88,7 @@ func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line
 			yield(protocol.Line{}, err)
 			return
 		}
-		q := protocol.Query{Account: x.Account, Height: height, Newest: x.Newest, Limit: min(x.Limit, protocol.MaxPage)}
+		q := protocol.Query{Account: x.Account, Height: max(height, x.Through), Newest: x.Newest, Limit: min(x.Limit, protocol.MaxPage), Named: names != nil}
 		if cursor := x.cursor(); roster.Committee().Rules >= 2 {
 			q.Cursor = cursor
 		} else if cursor != nil { // Older nodes cannot seek, so all the lines before it must be passed over.
@@ -92,7 +98,7 @@ func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line
 			q.Limit = int(min(uint64(q.Limit)+start.lines, protocol.MaxPage))
 		}
 		at, found := Bookmark{account: x.Account, epoch: roster.Epoch()}, start.mark == 0
-		for line, err := range r.Statement(ctx, q) {
+		for line, err := range r.namedStatement(ctx, q, names) {
 			if err != nil {
 				yield(line, err)
 				return
@@ -100,7 +106,7 @@ func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line
 			at.pass(line)
 			found = found || at.height == start.height && at.mark == start.mark
 			early := line.Confirmed < x.From || at.height < start.height || at.height == start.height && at.lines <= start.lines
-			late := x.Until != 0 && line.Confirmed >= x.Until
+			late := x.Until != 0 && line.Confirmed >= x.Until || x.Through != 0 && line.Height > x.Through
 			if early && x.Newest || late && !x.Newest {
 				return
 			} else if early || late {
@@ -116,6 +122,19 @@ func (r Reader) Extract(ctx context.Context, x *Extract) iter.Seq2[protocol.Line
 			yield(protocol.Line{}, protocol.Errorf(BadCursor, "that cursor was given to a key that is shown other lines, as a till for staff is, or to such a till under earlier rules; go on with that key, or read the statement again without it"))
 		}
 	}
+}
+
+func (r Reader) namedStatement(ctx context.Context, first protocol.Query, names *protocol.Names) iter.Seq2[protocol.Line, error] {
+	return paged(first, func(q *protocol.Query) ([]protocol.Line, bool, error) {
+		view, err := r.page(ctx, q)
+		if err != nil {
+			return nil, false, err
+		}
+		if q.Cursor = view.Statement.Next; names != nil {
+			*names = view.Names
+		}
+		return view.Statement.Entries, len(q.Cursor) > 0, nil
+	})
 }
 
 // CapLeft works out from an account's statement how much of a device's cap its confirmed payments have left.

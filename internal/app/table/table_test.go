@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/internal/app/table/sheet"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -216,8 +217,8 @@ func TestEachDayEndsWhereTheNextBeginsInEveryZone(t *testing.T) {
 		time.Local = fixture.Must(time.LoadLocation(zone))
 		for day := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC); day.Year() == 2027; day = day.AddDate(0, 0, 1) {
 			date, next := day.Format(time.DateOnly), day.AddDate(0, 0, 1).Format(time.DateOnly)
-			end := fixture.Must(table.DayStart(date, 1))
-			require.Equal(t, fixture.Must(table.DayStart(next, 0)), end, "%s in %s", date, zone)
+			end := fixture.Must(sheet.DayStart(date, 1))
+			require.Equal(t, fixture.Must(sheet.DayStart(next, 0)), end, "%s in %s", date, zone)
 			require.Equal(t, date, (end - 1).Std().Local().Format(time.DateOnly), zone)
 			require.Equal(t, next, end.Std().Local().Format(time.DateOnly), zone)
 		}

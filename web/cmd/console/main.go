@@ -20,16 +20,17 @@ func main() {
 		return
 	}
 	bridge.Serve(map[string]bridge.Method{
-		"signIn": bridge.Func(c.SignIn),
-		"health": bridge.Func(c.Health),
-		"text":   bridge.OfBytes(table.Text),
+		"signIn":     bridge.Func(c.SignIn),
+		"health":     bridge.Func(c.Health),
+		"checkProof": bridge.Func(c.CheckProof),
+		"text":       bridge.OfBytes(table.Text),
 
 		"session":       signedIn(c, console.Steward.Session),
 		"overview":      signedIn(c, console.Steward.Overview),
 		"find":          signedIn(c, console.Steward.Find),
 		"member":        signedIn(c, console.Steward.Member),
 		"history":       signedIn(c, console.Steward.History),
-		"statementCSV":  signedIn(c, console.Steward.StatementCSV),
+		"statement":     signedIn(c, console.Steward.Statement),
 		"names":         signedIn(c, console.Steward.Names),
 		"reports":       signedIn(c, console.Steward.Reports),
 		"report":        signedIn(c, console.Steward.Report),

@@ -2,11 +2,9 @@ package console
 
 import (
 	"context"
-	"strings"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/export"
-	"ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/internal/app/statement"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -31,21 +29,16 @@ func (c *Console) signInBookkeeper(ctx context.Context, b keyfile.Bookkeeper) (S
 type Period struct {
 	Account protocol.AccountID
 	Dates
+	Format statement.Format
 }
 
-// StatementCSV returns the lines of a period as the text of a file.
-func (s Steward) StatementCSV(ctx context.Context, p Period) (_ string, err error) {
-	part := client.Extract{Account: p.Account}
-	if p.From != "" {
-		part.From, err = table.DayStart(p.From, 0)
-	}
-	if p.To != "" && err == nil {
-		part.Until, err = table.DayStart(p.To, 1)
-	}
+// Statement returns the lines of a period as the text of a file.
+func (s Steward) Statement(ctx context.Context, p Period) (string, error) {
+	part, err := statement.Period(p.Account, p.From, p.To)
 	if err != nil {
 		return "", err
 	}
-	var text strings.Builder
-	err = export.WriteCSV(&text, p.Account, s.reader().Extract(ctx, &part))
-	return text.String(), err
+	var text boundedText
+	err = statement.Source{Client: s.client, Reader: s.reader()}.Write(ctx, &text, p.Format, part)
+	return text.built.String(), err
 }

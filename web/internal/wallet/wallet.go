@@ -1,7 +1,7 @@
 // Package wallet is the member's wallet without its screens. It shows what package member says, and keeps what only the wallet has:
 // the member's nicknames, and how far joining has come.
 //
-// Each tab has a Wallet of its own over the same storage, so nothing here is remembered between calls except which node to ask.
+// Each tab has a Wallet of its own over the same storage, so nothing here is remembered between calls except which node to ask, and a statement that is under way.
 package wallet
 
 import (
@@ -69,6 +69,7 @@ type Wallet struct {
 	filling    atomic.Pointer[client.Client]      // that of the last page of history, if no sync has ended since
 	trouble    atomic.Value                       // a client.Trouble
 	paying     atomic.Pointer[context.CancelFunc] // of the latest payment
+	writing    atomic.Pointer[statementRun]
 	connected  atomic.Bool
 	diary      diary
 }

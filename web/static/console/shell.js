@@ -9,6 +9,7 @@ import { icon } from "../common/icons.js";
 import { notice } from "../common/widgets.js";
 import { explain } from "./format.js";
 import { fileButton } from "./parts.js";
+import { proofButton } from "./screens/payment.js";
 import { t } from "./strings.js";
 
 const app = document.getElementById("app");
@@ -37,6 +38,7 @@ export function signIn() {
       h("p", {}, t.door.about),
       fileButton(t.door.choose, "key", take, ".primary"),
       h("p.small.soft", {}, t.door.privacy),
+      proofButton(),
     ));
   });
 }

@@ -11,10 +11,12 @@ import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/j
 import { abandon, forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
 import { openBill, pay, payTo, refund } from "./screens/pay.js";
 import { payment, rename } from "./screens/payment.js";
+import { checkProof, prove } from "./screens/proof.js";
 import { scanReceipt } from "./screens/receive.js";
 import { newRegular, regular } from "./screens/regular.js";
 import { addDevice, newSheet, pause, rejoin, reportLost, retire, retired } from "./screens/safety.js";
 import { broken, device, pickLanguage, settings, signal } from "./screens/settings.js";
+import { statement } from "./screens/statement.js";
 import { terms } from "./screens/terms.js";
 import { getPaid, standing, takings } from "./screens/till.js";
 import { present, redrawIfChanged } from "./shell.js";
@@ -26,14 +28,14 @@ import { explainUpgrade } from "./upgrade.js";
 const routes = {
   addDevice, bookkeeper, carry, device, funds, getPaid, history, install, invited: newSheet, language: pickLanguage, lock, pause, pay, payment, payTo,
   refund, rejoin, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings, terms,
-  bill: openBill, bills, newBill, sent, regular, newRegular,
+  bill: openBill, bills, newBill, sent, regular, newRegular, checkProof, prove, statement,
 };
 
 const pick = (screens, name) => (Object.hasOwn(screens, name) ? screens[name] : undefined);
 
 /** Until the wallet is ready, its phase decides the screen, whatever the address says. */
 const phases = {
-  new: (name) => pick({ bill: billElsewhere, invited, language: pickLanguage, restore }, name) ?? welcome,
+  new: (name) => pick({ bill: billElsewhere, checkProof, invited, language: pickLanguage, restore }, name) ?? welcome,
   enrolling: () => enrolling,
   sheet: () => recoverySheet,
   locked: (name) => pick({ abandon, forgotLock }, name) ?? locked,

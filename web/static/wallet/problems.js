@@ -30,6 +30,12 @@ const refusals = {
   badDates: ["bad_schedule"],
   noBill: ["unknown_bill", "bad_cursor"],
   noReceipt: ["no_receipt", "already_confirmed"],
+  badPeriod: ["bad_period"],
+
+  notProof: ["not_a_proof"],
+  forgedProof: ["forged_proof"],
+  foreignProof: ["foreign_proof"],
+  notProvable: ["not_provable"],
 
   notReceipt: ["not_a_receipt", "unreadable_receipt"],
   cheat: ["bad_receipt", "bad_signature", "bad_proof", "receipt_over_grant", "payer_barred", "forked", "bad_tail", "forged", "unknown_device"],

@@ -2,21 +2,25 @@
 
 import { call } from "../../common/core.js";
 import { download, h } from "../../common/dom.js";
-import { field, form, section } from "../../common/widgets.js";
+import { choices, field, form, section } from "../../common/widgets.js";
 import { explain, money } from "../format.js";
 import { statement, tiles } from "../parts.js";
 import { session } from "../shell.js";
 import { t } from "../strings.js";
+import { proofButton } from "./payment.js";
 
 /** @param {string} account */
 export function statementForm(account) {
-  /** @param {{from: string, to: string}} dates */
-  async function submit({ from, to }) {
-    if (from && to && to < from) throw { code: "bad_period" };
-    const text = await call("statementCSV", { account, from, to });
-    download(`${["statement", account, from, to].filter(Boolean).join("-")}.csv`, "text/csv", text);
+  /** @param {{from: string, to: string, format: "csv" | "ofx"}} wish */
+  async function submit({ from, to, format }) {
+    const text = await call("statement", { account, from, to, format });
+    download(`${["statement", account, from, to].filter(Boolean).join("-")}.${format}`, format === "csv" ? "text/csv" : "application/x-ofx", text);
   }
-  const fields = [field("from", t.books.from, { type: "date" }), field("to", t.books.to, { type: "date", hint: t.books.dates })];
+  const fields = [
+    field("from", t.books.from, { type: "date" }),
+    field("to", t.books.to, { type: "date", hint: t.books.dates }),
+    choices(t.books.format, "radio", ["csv", "ofx"].map((value) => ({ name: "format", value, label: t.books[value], checked: value === "csv" }))),
+  ];
   return h("div.card", {}, form({ fields, label: t.books.save, style: "", explain, submit }));
 }
 
@@ -25,6 +29,6 @@ export const books = () => ({
   body: call("member", { account: session.books }).then((m) => [
     h("h2.member-name", {}, m.name),
     tiles([t.balance, money(m.balance), m.advanced > 0 && `${t.advanced} ${money(m.advanced)}`], [t.limit, money(m.set_limit)], [t.duesOwed, money(m.dues_owed ?? 0)]),
-    h("div.columns", {}, section(t.member.history, statement(m, false)), section(t.books.statement, statementForm(m.account))),
+    h("div.columns", {}, section(t.member.history, statement(m, false)), section(t.books.statement, statementForm(m.account), proofButton())),
   ]),
 });

@@ -7,6 +7,7 @@ import { count, day, money, month } from "../format.js";
 import { roundUp } from "../health.js";
 import { accountLink, action, empty, fileButton, table } from "../parts.js";
 import { t } from "../strings.js";
+import { proofButton } from "./payment.js";
 
 const words = t.reports;
 const shownRows = 100;
@@ -28,7 +29,7 @@ async function body(wish) {
     h("nav.buttons", { "aria-label": t.menu.reports }, [{ kind: "trade", title: words.trade }, ...all].map(choice)),
     h("div.spread", {}, h("p", {}, found.report.about), action(words.save, save)),
     found.months ? trade(found) : accounts(found),
-    found.months && books(),
+    found.months && [books(), proofButton()],
   ];
 }
 

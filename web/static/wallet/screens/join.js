@@ -34,6 +34,7 @@ export function welcome() {
       link("invited", ".primary", t.welcome.invited),
       link("restore", "", t.welcome.restore),
       h("p.small.soft.centred", {}, t.welcome.noInvitation),
+      link("checkProof", ".plain", t.proof.check),
     ],
   };
 }

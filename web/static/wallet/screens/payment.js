@@ -89,6 +89,7 @@ function details(first, signal) {
       ),
       p.request && p.note && h("p.small.soft", {}, t.till.noteStays),
       refund,
+      p.kind === "spend" && p.status === "confirmed" && link(`prove/${id.replace(/b+$/, "")}`, "", icon("shield"), t.proof.share),
       p.kind === "spend" && !p.unproven && link(`rename/${id}`, ".plain", t.payment.rename),
     ],
   };

@@ -1,10 +1,9 @@
-package table
+package sheet
 
 import (
 	"sort"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/table/sheet"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -19,7 +18,7 @@ func DayStart(date string, days int) (protocol.Time, error) {
 	midnight := day.AddDate(0, 0, days).Unix()
 	start := midnight - reach + int64(sort.Search(2*reach, func(i int) bool {
 		at := midnight - reach + int64(i)
-		_, offset := sheet.Local(time.Unix(at, 0)).Zone()
+		_, offset := Local(time.Unix(at, 0)).Zone()
 		return at+int64(offset) >= midnight
 	}))
 	return max(1, protocol.TimeOf(time.Unix(start, 0))), nil // 0 would leave a period open

@@ -1,0 +1,55 @@
+package sales
+
+import (
+	"cmp"
+	"strings"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Purpose says what a line of the statement was for, in the words of those who made it.
+type Purpose struct {
+	Bill string // the seller's own id for the bill that it pays, or refunds a payment of
+	Note string
+}
+
+// PurposeIn returns what a line says by itself. The line must be as Spelt gives it.
+func PurposeIn(line *protocol.Line) (p Purpose) {
+	switch {
+	case line.Device == 0:
+		p.Note = line.Ref
+	case line.Refund != protocol.SpendID{} && (line.Ref == protocol.OfASale || strings.HasPrefix(line.Ref, protocol.OfAPaidBill)):
+	case !NamesTill(line.Ref):
+		p.Note, _ = SplitTill(line.Ref)
+	}
+	return p
+}
+
+// PurposeOf adds what the device knows of the line's bill. It reads a row or two, however many payments the bill has.
+func (t *Table) PurposeOf(line *protocol.Line) Purpose {
+	p, payee, ref := PurposeIn(line), line.To, line.Ref
+	if line.Kind != protocol.MovedBySpend {
+		return p
+	}
+	if line.Refund != (protocol.SpendID{}) {
+		payee, ref = line.From, ""
+		for s := range t.under(spendKey(byNumber, line.Refund)...) {
+			if s.Kind == protocol.MovedBySpend && s.Has(Listed) && s.From == line.To && s.To == line.From {
+				ref = s.Ref
+			}
+		}
+	}
+	if !NamesTill(ref) {
+		return p
+	}
+	if payee == t.Account {
+		if b := t.lastSaid(FirstRef(ref)); b != nil {
+			if p.Note = cmp.Or(p.Note, b.Note); b.ID != b.Ref {
+				p.Bill = b.ID
+			}
+			return p
+		}
+	}
+	p.Note = cmp.Or(p.Note, t.noteOf(payee, ref))
+	return p
+}
