@@ -31,6 +31,10 @@ case $wanted in "  " | *" old-node "*) go run ./bench/oldnode -report "$out/old-
 case $wanted in "  " | *" old-shop "*)
 	TALLYLINE_TEST_BIN=$PWD/bin go test ./e2e -run YearOldOne -count 1 -timeout 0 -args -shop-sales "${SALES:-4000}" -shop-timed 1000 -shop-rounds 3 -shop-report "$(cd "$out" && pwd)/old-shop.json" || status=1 ;;
 esac
+case $wanted in "  " | *" books "*)
+	TALLYLINE_TEST_BIN=$PWD/bin go test ./e2e -run BusyTillsBooks -v -count 1 -timeout 0 -args -book-sales $((365 * ${SALES:-4000})) >"$out/books.txt" || status=1
+	grep -e CPU -e bytes "$out/books.txt" || true ;;
+esac
 # A tenth of the devices in a tenth of the time: the same rates, in a minute each.
 bench reconnect-tenth reconnect --scale 0.1 --time-scale 0.1
 bench burst-tenth burst --scale 0.1 --time-scale 0.1

@@ -15,7 +15,8 @@ import (
 // that id before the epoch begins, so a proof cannot be passed off as a later one. See journal/proof-of-payment.md.
 
 const (
-	proofPrefix = "tallyproof1:"
+	// ProofPrefix begins the text of a proof.
+	ProofPrefix = "tallyproof1:"
 	// MaxProofBytes bounds the text of a proof. It has room for over a thousand handovers of seven nodes.
 	MaxProofBytes = 8 << 20
 )
@@ -51,7 +52,7 @@ func (r *Roster) ProofQuery(account AccountID, id SpendID) Query {
 func (r *Roster) NewProof(q *Query, a *Answer) string {
 	// A lying node could add more valid votes than are needed, which would only lengthen the code.
 	p := paymentProof{r.handovers, *q, Answer{a.Body, a.Votes[:min(len(a.Votes), r.Committee().F()+1)]}}
-	return proofPrefix + base64.RawURLEncoding.EncodeToString(encode(func(c *codec.Codec) { p.walk(c, r.Ledger) }))
+	return ProofPrefix + base64.RawURLEncoding.EncodeToString(encode(func(c *codec.Codec) { p.walk(c, r.Ledger) }))
 }
 
 // A Proven payment is what a proof says, and what its checker knows about those who signed it.
@@ -112,10 +113,10 @@ func (r *Roster) CheckProof(text string) (Proven, error) {
 func (r *Roster) readProof(text string) (*paymentProof, error) {
 	encoded, isProof := "", false
 	if len(text) <= MaxProofBytes {
-		encoded, isProof = strings.CutPrefix(strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), ""), proofPrefix)
+		encoded, isProof = strings.CutPrefix(strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), ""), ProofPrefix)
 	}
 	if !isProof {
-		return nil, Errorf(NotAProof, "this is not a proof of payment, which begins with %q; the payer or the payee can make one", proofPrefix)
+		return nil, Errorf(NotAProof, "this is not a proof of payment, which begins with %q; the payer or the payee can make one", ProofPrefix)
 	}
 	raw, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
 	if err == nil {

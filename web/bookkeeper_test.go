@@ -35,6 +35,8 @@ func TestLong_AWalletMakesAKeyWithWhichABookkeeperSavesStatements(t *testing.T) 
 	require.Contains(t, save(), "-12.50,flour")
 	books.Eval(`() => document.querySelector("[name=to]").value = "2001-01-31"`)
 	require.Equal(t, 1, strings.Count(save(), "\n"))
+	books.Tick("OFX")
+	require.Contains(t, save(), "<BALAMT>0.00<")
 
 	shop.Press("Done")
 	shop.See("One is in use")

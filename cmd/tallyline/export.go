@@ -112,6 +112,10 @@ are kept beside the charter. With signal, "tallyline committee show" brings thos
 			if err != nil {
 				return nil, err
 			}
+			start := make([]byte, len(protocol.ProofPrefix))
+			if _, err := file.ReadAt(start, 0); err == nil && string(start) == protocol.ProofPrefix {
+				return nil, cli.Usagef("%s is a proof of payment, and not a journal; put --proof before it", args[0])
+			}
 			progress := cli.NewProgress()
 			defer progress.End()
 			books, err := export.VerifyJournal(&watchedFile{file: file, progress: progress, size: info.Size()}, roster)

@@ -58,11 +58,11 @@ PAYMENT is its number, as a statement shows it.
 
 The proof shows that payment and no other, and nothing of the balance. Anyone who has the
 charter can check it with "tallyline verify", and so can the wallet and the console.
-The recovery key or a bookkeeper's key can make one too.`,
+The recovery key can make one too.`,
 		Example: `  tallyline prove --device phone 4:17 --out rent.proof
   tallyline verify --charter charter.json --proof rent.proof`,
 		Args: cobra.ExactArgs(1),
-	}, byMember|byBookkeeper|onAccount, func(s *session, args []string) (cli.Result, error) {
+	}, byMember|onAccount, func(s *session, args []string) (cli.Result, error) {
 		id, err := parseSpend(args[0])
 		if err != nil {
 			return nil, err

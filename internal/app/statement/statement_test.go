@@ -113,9 +113,9 @@ func TestTheFirstColumnsStayAndNoTextIsAFormula(t *testing.T) {
 	shop.sync()
 	at := n.Now().Format(time.RFC3339)
 	require.Equal(t, strings.NewReplacer("AT", at, "REF", bill.Ref).Replace("\ufeff"+`time,kind,from,to,amount,reference,device,seq,refund_of,height,confirmed,name,balance,bill,note
-AT,spend,10000216,10000119,12.50,'=1+1,2,1,,7,AT,'@SUM(A1),12.50,,'=1+1
-AT,spend,10000216,10000119,0.50,REF,2,2,,8,AT,'@SUM(A1),13.00,'-2+3,'+cmd;'=x
-AT,spend,10000119,10000216,-1.00,,1,1,#2:1,10,AT,'@SUM(A1),12.00,,
+AT,spend,10000216,10000119,12.50,'=1+1,2,1,,8,AT,'@SUM(A1),12.50,,'=1+1
+AT,spend,10000216,10000119,0.50,REF,2,2,,9,AT,'@SUM(A1),13.00,'-2+3,'+cmd;'=x
+AT,spend,10000119,10000216,-1.00,,1,1,#2:1,11,AT,'@SUM(A1),12.00,,
 `), shop.file(CSV, client.Extract{}))
 }
 

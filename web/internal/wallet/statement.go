@@ -11,7 +11,7 @@ import (
 )
 
 // statementPartBytes is about how much of a statement the wallet holds at a time.
-var statementPartBytes = 256 << 10
+const statementPartBytes = 256 << 10
 
 // A StatementWish asks for the lines that were confirmed from one day to another, as statement.Period takes them.
 type StatementWish struct {
