@@ -156,7 +156,7 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify verifie
 	c := r.client
 	q.Key, q.Alone = protocol.PublicKeyOf(r.key), r.node != nil
 	if q.LongTexts = q.Kind.HasTexts() && c.Roster().Committee().Rules >= 2; q.Kind.HasLines() {
-		q.Only = protocol.OrDeflated
+		q.Only = cmp.Or(q.Only, protocol.OrDeflated)
 	}
 	verify = inflating(r, verify)
 	call := func(ctx context.Context, node protocol.Node) (answer T, _ string, err error) {

@@ -89,6 +89,9 @@ func (r Reader) NamedExtract(ctx context.Context, x *Extract, names *protocol.Na
 			return
 		}
 		q := protocol.Query{Account: x.Account, Height: max(height, x.Through), Newest: x.Newest, Limit: min(x.Limit, protocol.MaxPage), Named: names != nil}
+		if roster.Committee().Rules >= 4 {
+			q.Only = protocol.Packed
+		}
 		if cursor := x.cursor(); roster.Committee().Rules >= 2 {
 			q.Cursor = cursor
 		} else if cursor != nil { // Older nodes cannot seek, so all the lines before it must be passed over.

@@ -29,6 +29,8 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Moving in](moving-in.md) | Debts are entered at once and held by the cooperative's account. Credits follow when the last part shows that all add up. |
 | [Caps](caps.md) | Escrow and the last day's spends together stay within the cap. |
 | [Receipts](receipts.md) | A receipt carries the payer's earlier entries, sealed, so that either side can settle it. |
+| [The proof of one payment](proof-of-payment.md) | A proof is an ordinary signed answer about one spend, whose query names its epoch. |
+| [A member's books](books.md) | One writer streams the committee's statement as CSV or OFX, from packed pages. |
 | [Names, and stopped devices](names.md) | The payer's name is signed as part of its grant, and the payee's by f+1 nodes. A till is told only of devices that were stopped since its last sync. |
 | [What a payee is told](receipt-fates.md) | Refuse only what is proved bad, keep the rest as pending, and let only the statement say "confirmed". |
 | [Settling receipts](settling.md) | One node says what became of thousands of receipts, and f peers sign its answer. Payees hand in at once, unless the ledger says that payers are coming. |

@@ -10,7 +10,7 @@ import (
 // An Answer is what a query gets. The node that was asked has f others look
 // it up and sign it too, so a device needs no second connection to believe it.
 type Answer struct {
-	Body  []byte // an encoded Update, a bare name or, for any other kind of query, a View as JSON
+	Body  []byte // an encoded Update, a bare name, a Packed page or, for any other kind of query, a View as JSON
 	Votes []Vote // in rising order
 }
 
@@ -37,12 +37,18 @@ func (q *Query) BodyIn(room []byte, found *View) []byte {
 	case QueryName:
 		return []byte(found.Names[q.Account])
 	}
+	if q.wantsPackedPage() {
+		return found.packedPage()
+	}
 	body, _ := json.Marshal(found) // it has nothing that JSON cannot hold
 	return body
 }
 
 // View decodes the answer to any query but an update.
 func (a *Answer) View() (*View, error) {
+	if isPackedPage(a.Body) {
+		return readPackedPage(a.Body)
+	}
 	v := new(View)
 	if err := json.Unmarshal(a.Body, v); err != nil {
 		return nil, Errorf(Malformed, "cannot read the answer: %v", err)

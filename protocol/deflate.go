@@ -16,7 +16,9 @@ const OrDeflated Filter = "deflate"
 const DeflatedMark = 0
 
 // MayDeflate reports whether the body of the query's answer may be deflated.
-func (q *Query) MayDeflate() bool { return q.Only == OrDeflated && q.Kind.HasLines() }
+func (q *Query) MayDeflate() bool {
+	return q.Only == OrDeflated && q.Kind.HasLines() || q.wantsPackedPage()
+}
 
 // HasLines reports whether the answer may have lines of a statement.
 func (k QueryKind) HasLines() bool { return k == QueryStatement || k == QueryUpdate }

@@ -7,6 +7,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
 func TestLong_AWalletSharesAProofThatAStrangerAndTheConsoleCheck(t *testing.T) {
@@ -46,6 +54,7 @@ func TestLong_AWalletSharesAProofThatAStrangerAndTheConsoleCheck(t *testing.T) {
 	desk.Eval(`() => document.querySelector("input[type=file]").remove()`) // the one for a key
 	desk.Choose(file)
 	desk.See(append(facts, "has signed that this payment is confirmed")...)
+	require.NotContains(t, desk.Text(), "That is not a proof")
 	desk.Inspect("proof-console")
 }
 
@@ -66,4 +75,34 @@ func TestLong_AWalletSavesItsStatementAsCSVAndAsOFX(t *testing.T) {
 	ada.Eval(`() => { document.querySelector("[name=from]").value = "2001-02-01"; document.querySelector("[name=to]").value = "2001-01-31"; }`)
 	ada.Press("Save the statement")
 	ada.See("The last day cannot be before the first")
+}
+
+func TestLong_TheWalletAndTheConsoleSayThatAProofIsFromBeforeALoss(t *testing.T) {
+	t.Parallel()
+	n, key := ledgertest.New(t), ledgertest.NewKey()
+	nodes := clienttest.Nodes{Committee: n}
+	id, c := device.Identity{Key: key}, client.New(n.Founding, nodes, client.Options{})
+	id.Account, id.Device = n.Open(100_00, key)
+	mill, _ := n.Open(0)
+	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: n.Founding, Now: n.Now, Light: true}, id))
+	fixture.Must(c.Sync(t.Context(), d, 0))
+	fixture.Must(d.Spend(device.Bill{To: mill, Amount: 12_50}))
+	fixture.Must(c.Sync(t.Context(), d, 0))
+	proof := fixture.Must(c.ReaderOf(d).Prove(t.Context(), id.Account, protocol.SpendID{Device: id.Device, Seq: 1}))
+	n.Order(protocol.Action{Kind: protocol.Recover, Committee: n.Roster().Committee().Next(), Archives: []int{0, 1, 2, 3, 4}})
+	site := browsertest.NewStandIn(t, n.Roster(), nodes, nil)
+
+	stranger := &member{t: t, phone: browsertest.NewBrowser(t)}
+	stranger.Page = stranger.phone.Open(site.Origin)
+	stranger.Press("Check a proof")
+	stranger.paste(proof)
+	stranger.See("This proof is out of date", "has lost some of its records since", "12.50")
+	stranger.Inspect("proof-before-loss")
+
+	desk := stranger.phone.Open(site.Origin + "/console/")
+	desk.Press("Check a proof of payment")
+	desk.Type("Or paste its text", proof)
+	desk.Press("Check the text")
+	desk.See("have since accepted a loss", "12.50")
+	require.NotContains(t, desk.Text(), "has signed that this payment is confirmed")
 }

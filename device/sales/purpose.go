@@ -42,8 +42,8 @@ func (t *Table) PurposeOf(line *protocol.Line) Purpose {
 	if !NamesTill(ref) {
 		return p
 	}
-	if payee == t.Account {
-		if b := t.lastSaid(FirstRef(ref)); b != nil {
+	if ref = FirstRef(ref); payee == t.Account {
+		if b := t.lastSaid(ref); b != nil {
 			if p.Note = cmp.Or(p.Note, b.Note); b.ID != b.Ref {
 				p.Bill = b.ID
 			}

@@ -36,7 +36,7 @@ func (c csvWriter) write(r *row) {
 	if c.noBalance {
 		balance = ""
 	}
-	c.out.Row(time.Unix(r.Time, 0), r.Kind, r.From, r.To, r.change, r.Ref, r.Device, r.Seq, r.Refund, r.Height, r.Confirmed.Std(), r.name, balance, r.Bill, r.Note)
+	c.out.Row(time.Unix(r.Time, 0), string(r.Kind), r.From, r.To, r.change, r.Ref, uint64(r.Device), r.Seq, r.Refund, r.Height, r.Confirmed.Std(), r.name, balance, r.Bill, r.Note)
 }
 
 func (c csvWriter) flush() error { return c.out.Flush() }

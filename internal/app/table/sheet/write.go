@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -51,6 +52,12 @@ func (t *Writer) Flush() error {
 
 func format(cell any) string {
 	switch cell := cell.(type) {
+	case string:
+		return inert(cell)
+	case protocol.AccountID:
+		return cell.String()
+	case uint64:
+		return strconv.FormatUint(cell, 10)
 	case protocol.Amount:
 		return cell.String()
 	case time.Time:
@@ -72,6 +79,9 @@ func format(cell any) string {
 // inert stops a spreadsheet from running a stranger's text as a formula. Where
 // numbers have a decimal comma, a spreadsheet starts a new cell at a semicolon.
 func inert(text string) string {
+	if !strings.Contains(text, ";") && (text == "" || '0' <= text[0] && text[0] <= '9' || 'A' <= text[0] && text[0] <= 'z') { // as nearly all are
+		return text
+	}
 	cells := strings.Split(text, ";")
 	for i, cell := range cells {
 		start := strings.TrimLeftFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || r == '"' })

@@ -19,7 +19,7 @@ function proofChecker() {
   const verdict = h("div.stack.maybe-empty", { "aria-live": "polite" });
   /** @param {string} text */
   async function check(text) {
-    fill(verdict);
+    for (const said of [verdict, ...card.querySelectorAll("[role=alert]")]) fill(said); // of the last proof, however it was given
     const p = await call("checkProof", { text }).catch((error) => Promise.reject({ code: refusals[error.code] ?? error.code, message: error.message }));
     fill(verdict,
       p.loss_since ? notice("warn", words.lossSince) : [notice("good", words.good), p.signers_left && notice("info", words.signersLeft)],
@@ -36,12 +36,13 @@ function proofChecker() {
     );
   }
   const fields = [field("text", words.paste, { tag: "textarea", rows: 2, required: true, spellcheck: "false" })];
-  return h("div.card.stack", {},
+  const card = h("div.card.stack", {},
     h("p.small.soft", {}, words.about),
     fileButton(words.choose, "list", check),
     form({ fields, label: words.checkText, style: "", explain, submit: (/** @type {{text: string}} */ { text }) => check(text) }),
     verdict,
   );
+  return card;
 }
 
 /** A button that gives way to the checker. */
