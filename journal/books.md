@@ -26,12 +26,12 @@ Seven nodes and the command shared four cores of a machine whose load was 30 to 
 
 | Pages | The allowance counts | Time | The command's CPU | Runs |
 |---|---|---|---|---|
-| JSON | the signed bytes | 90.6 s | 35.9 s | one |
+| JSON | the signed bytes | 90.6 s | 35.9 s | one, with the command kept to two threads |
 | JSON | the bytes sent | 30.5 s | 28.0 s | one |
 | packed | the signed bytes | 18.6, 18.9, 18.7 s | 12 s | three, in turn with the next row |
 | **packed** | **the bytes sent** | **12.3, 13.8, 12.0 s** | 12 s | three |
 
-OFX took 15.4 to 16.9 s in three runs. The command's peak memory was 24 MB throughout. A statement of one line took 0.04 s, and the newest 20 lines of the year took 0.12 s.
+OFX took 15.4 to 16.9 s in three runs. The command's peak memory was 24 MB with the first design and with the last. A statement of one line took 0.04 s, and the newest 20 lines of the year took 0.12 s.
 
 **Our first guess was that decoding JSON was the limit. It was the account's allowance.** Each node gives an account 500 KB a second, and counted a page as it was signed, at about 250 bytes a line. Seven nodes therefore gave 14,000 lines a second, whatever the hardware. The form that updates already use for their news takes about 45 bytes, and it cut the command's CPU too. Nodes then began to count the deflated bytes, which are what the line carries. The time that a page takes is still charged at twenty times.
 
