@@ -130,8 +130,22 @@ groups:
         annotations:
           summary: The node met a damaged block and is mending it from its peers. The disk may be dying.
 
+      - alert: NodeNotServing
+        expr: max_over_time(tallyline_serving[30m]) == 0 and tallyline_ready == 1 and tallyline_ready offset 30m == 1
+        labels: {severity: warn}
+        annotations:
+          summary: The node has voted for half an hour, but still lacks history that devices' syncs need.
+
+      - alert: IndexStuck
+        expr: tallyline_indexing == 1 and tallyline_lacking_blocks == 0 and changes(tallyline_indexed_height[10m]) == 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: The node has every block, but its index of all history has stopped growing.
+
       - alert: HistoryStuck
-        expr: tallyline_lacking_blocks > 0 and changes(tallyline_lacking_blocks[10m]) == 0
+        # Old blocks wait while the recent history is coming.
+        expr: tallyline_lacking_blocks > 0 and changes(tallyline_lacking_blocks[10m]) == 0 unless changes(tallyline_history_after_seconds[10m]) > 0
         for: 10m
         labels: {severity: warn}
         annotations:

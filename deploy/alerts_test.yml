@@ -268,6 +268,40 @@ tests:
             exp_annotations:
               summary: The node started from a snapshot, and no more of its history is coming.
 
+  - name: recent history takes forty minutes to come, and old blocks wait for it
+    interval: 1m
+    input_series:
+      - {series: 'tallyline_ready', values: '1x60'}
+      - {series: 'tallyline_serving', values: '0x40 1x19'}
+      - {series: 'tallyline_history_after_seconds', values: '9000-10x40 8600x19'}
+      - {series: 'tallyline_lacking_blocks', values: '1000x40 990-10x19'}
+    alert_rule_test:
+      - {eval_time: 25m, alertname: NodeNotServing, exp_alerts: []}
+      - {eval_time: 35m, alertname: HistoryStuck, exp_alerts: []}
+      - eval_time: 35m
+        alertname: NodeNotServing
+        exp_alerts:
+          - exp_annotations:
+              summary: The node has voted for half an hour, but still lacks history that devices' syncs need.
+            exp_labels: {severity: warn}
+      - {eval_time: 45m, alertname: NodeNotServing, exp_alerts: []}
+
+  - name: the index waits for the archive, grows for half an hour, and then stops
+    interval: 1m
+    input_series:
+      - {series: 'tallyline_indexing', values: '1x90'}
+      - {series: 'tallyline_lacking_blocks', values: '300-10x30 0x59'}
+      - {series: 'tallyline_indexed_height', values: '0x30 10+10x29 300x29'}
+    alert_rule_test:
+      - {eval_time: 28m, alertname: IndexStuck, exp_alerts: []}
+      - {eval_time: 60m, alertname: IndexStuck, exp_alerts: []}
+      - eval_time: 85m
+        alertname: IndexStuck
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: The node has every block, but its index of all history has stopped growing.
+
   - name: one damaged block
     interval: 1m
     input_series:

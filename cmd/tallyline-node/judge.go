@@ -77,21 +77,27 @@ func (s *committeeStatus) hasWeb() bool {
 // judgeRebuilds tells how far each node that is being rebuilt has come, and counts the whole archives.
 func (s *committeeStatus) judgeRebuilds() {
 	for _, n := range s.Nodes {
+		meanwhile := "It does not yet serve every device's whole sync."
+		if n.Serves() {
+			meanwhile = "It serves whole syncs, and other nodes answer for older history."
+		}
 		switch {
 		case n.Snapshot != nil:
 			s.warn("%s is fetching the snapshot at block %d, and has %d of %d MB.", n.Name, n.Snapshot.Height, n.Snapshot.Have/1e6, n.Snapshot.Size/1e6)
 		case n.Lacking > 0:
-			s.warn("%s has yet to fetch %d of its %d blocks, and gives no statements or news until it has indexed them.", n.Name, n.Lacking, n.Applied)
+			s.warn("%s has yet to fetch %d of its %d blocks. %s", n.Name, n.Lacking, n.Applied, meanwhile)
 		case n.Indexing:
-			s.warn("%s is building its index again, and gives no statements or news until it has. It is at block %d of %d.", n.Name, n.Indexed, n.Applied)
+			s.warn("%s is building its index again, and is at block %d of %d. %s", n.Name, n.Indexed, n.Applied, meanwhile)
 		}
 		if n.Damaged {
 			s.warn("%s has damage in its archive, which its peers have yet to mend.", n.Name)
 		}
-		if n.Indexing && s.Spare > 0 && n.State == api.Ready { // It still votes, so it cannot cost the quorum.
+		// Operators plan their work by what is to spare, so that waits for all history. The node still votes, so it cannot cost the quorum.
+		if n.Indexing && s.Spare > 0 && n.State == api.Ready {
 			s.Spare--
 		}
 	}
+	s.Serving, s.AllHistory = len(those(s.Nodes, nodeStatus.Serves)), len(those(s.Nodes, nodeStatus.HasAllHistory))
 	s.WholeArchives = len(those(s.Nodes, func(n nodeStatus) bool {
 		return n.IsWhole() && n.State != lying && n.Epoch >= s.Epoch && !n.LacksHandover
 	}))

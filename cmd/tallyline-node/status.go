@@ -44,6 +44,9 @@ type committeeStatus struct {
 	Spare  int `json:"spare"`
 	// WholeArchives counts the nodes that say they have every block, and that have the latest handover's.
 	WholeArchives int `json:"whole_archives"`
+	// Serving counts the ready nodes that do a device's whole sync, and AllHistory those that answer any read.
+	Serving    int `json:"serving"`
+	AllHistory int `json:"all_history"`
 	// WebAnswering counts the nodes that answered at their addresses for browsers.
 	WebAnswering int          `json:"web_answering"`
 	Nodes        []nodeStatus `json:"nodes"`
@@ -198,6 +201,9 @@ func (s committeeStatus) Text(w io.Writer) {
 		fmt.Fprintf(w, " %d to spare.", s.Spare)
 	}
 	fmt.Fprintf(w, "\n%d of %d archives are whole.\n", s.WholeArchives, len(s.Nodes))
+	if slices.ContainsFunc(s.Nodes, func(n nodeStatus) bool { return n.Indexing }) {
+		fmt.Fprintf(w, "%d of %d nodes serve whole syncs, and %d have all history.\n", s.Serving, len(s.Nodes), s.AllHistory)
+	}
 	if s.hasWeb() {
 		fmt.Fprintf(w, "%d of %d nodes answer at their web addresses.\n", s.WebAnswering, len(s.Nodes))
 	}

@@ -50,10 +50,12 @@ type Health struct {
 	Intact bool `json:"intact"`
 	// Frozen is there while the node waits for an order to recover.
 	Frozen *protocol.Frozen `json:"frozen,omitempty"`
-	// Indexing says that it is building its index again. It may be Ready, but tells nobody of past payments, so it counts as one of the f faults.
+	// Indexing says that it is building its index again. It may be Ready, but does not have all history.
 	Indexing bool `json:"indexing,omitzero"`
 	// Indexed is how far that has come.
 	Indexed uint64 `json:"indexed,omitzero"`
+	// HasRecent says that, though it is Indexing, it has the history of the last grant's lifetime.
+	HasRecent bool `json:"has_recent,omitzero"`
 	// Snapshot is there while it fetches one.
 	Snapshot *Snapshot `json:"snapshot,omitempty"`
 	// Lacking counts the blocks that it has skipped with a snapshot, and has yet to fetch.
@@ -84,6 +86,12 @@ type Snapshot struct {
 	Have   int64  `json:"have_bytes"`
 	Size   int64  `json:"bytes"`
 }
+
+// Serves reports whether the node does the whole sync of any device whose grant has not expired, with its news and the fates of its receipts.
+func (h Health) Serves() bool { return h.State == Ready && (!h.Indexing || h.HasRecent) }
+
+// HasAllHistory reports whether the node is Ready, and can answer any read.
+func (h Health) HasAllHistory() bool { return h.State == Ready && !h.Indexing }
 
 // IsWhole reports whether the node's archive has every block from the first to the last that it signed for, and is not about to skip any.
 func (h Health) IsWhole() bool { return h.Intact && !h.Damaged && h.Snapshot == nil }

@@ -25,7 +25,7 @@ func (s *Store) SaveCheckpoint(height uint64, write func(io.Writer) error) error
 	if err := s.SaveTip(); err != nil {
 		return err
 	}
-	if err := s.History.Flush(); err != nil {
+	if err := s.flushIndexes(); err != nil {
 		return s.check(err)
 	}
 	if err := s.checkpoints.FS.RemoveAll(signaturesOf(s.checkpoints).Path(height)); err != nil { // They may be of another format's.
@@ -95,8 +95,12 @@ func (s *Store) LoadCheckpoint(read func(io.Reader) error) (height uint64, err e
 	if latest := s.LatestCertificate(); height == 0 && err == nil && latest != nil {
 		height, err = s.loadNewest(s.checkpoints, latest.Outcome.Height, read)
 	}
-	s.feed.behind.Store(height > s.History.Height())
-	return height, err
+	if s.feed.behind.Store(height > s.History.Height()); err != nil {
+		return height, err
+	} else if s.Reindexing() {
+		return height, s.recent.goOnAfter(height)
+	}
+	return height, s.recent.remove()
 }
 
 func (s *Store) loadNewest(states disk.Series, limit uint64, read func(io.Reader) error) (uint64, error) {

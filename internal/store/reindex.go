@@ -14,6 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/store/archive"
+	"ferrowmere.coop/tallyline/internal/store/history"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -29,9 +30,6 @@ const (
 // packing keeps the second ledger of a federation within a node's memory. One of 300,000 members is not worth the time.
 var packing = ledger.Packing{Above: 1 << 20, Open: 1 << 14}
 
-// ErrReindexing refuses what needs the index, while Reindex has work to do.
-var ErrReindexing = errors.New("the history index is being built again")
-
 // A feed says who adds to the index. That is Append, unless the ledger was loaded from beyond the index's
 // end. Then it is Reindex, and Append only keeps the latest postings, so that the two can meet.
 type feed struct {
@@ -45,7 +43,7 @@ type postingsAt struct {
 	postings []protocol.Posting
 }
 
-// Reindexing reports whether the index is far behind the ledger. A read of it is still right, but may wait for hours.
+// Reindexing reports whether History is far behind the ledger. A read of it is still right, but may wait for hours.
 func (s *Store) Reindexing() bool { return s.feed.behind.Load() }
 
 func (s *Store) index(block *protocol.Block, postings []protocol.Posting) error {
@@ -55,7 +53,7 @@ func (s *Store) index(block *protocol.Block, postings []protocol.Posting) error 
 		return s.History.Add(block, postings)
 	}
 	s.feed.tail = append(s.feed.tail[max(len(s.feed.tail)+1-maxTail, 0):], postingsAt{block, postings})
-	return s.History.Err()
+	return cmp.Or(s.History.Err(), s.recent.use(func(x *history.Index) error { return x.Add(block, postings) }))
 }
 
 // Reindex brings the index up to the ledger, if Load has left it behind. Blocks may be appended meanwhile.
@@ -65,13 +63,13 @@ func (s *Store) Reindex(ctx context.Context, from Source) error {
 	if !s.Reindexing() {
 		return nil
 	}
-	s.log.Warn("indexing the archive; reads that need the index are refused meanwhile", "index", s.History.Height(), "archive", s.Height())
+	s.log.Warn("indexing the archive; reads of old history are refused meanwhile", "index", s.History.Height(), "archive", s.Height())
 	for s.Lacking() > 0 {
 		if err := throttle.Sleep(ctx, peersPause); err != nil {
 			return err
 		}
 	}
-	l, start, marked := packing.New(from.Charter), time.Now(), time.Now()
+	l, start, marked, rested := packing.New(from.Charter), time.Now(), time.Now(), time.Now()
 	resumed, err := s.loadNewest(indexedOf(s.checkpoints), s.History.Height(), restoreInto(&l, from.Charter, packing.Restore))
 	if err != nil {
 		return err
@@ -84,6 +82,10 @@ func (s *Store) Reindex(ctx context.Context, from Source) error {
 			err := s.History.Add(&applied.Block, applied.Postings)
 			if err == nil && time.Since(marked) > markEvery {
 				err, marked = s.markIndexed(l), time.Now()
+			}
+			if from.GiveWay != nil && time.Since(rested) > time.Second {
+				from.GiveWay(ctx)
+				rested = time.Now()
 			}
 			return s.check(err)
 		})
@@ -103,7 +105,7 @@ func (s *Store) Reindex(ctx context.Context, from Source) error {
 			return err
 		}
 	}
-	if err := s.check(s.History.Flush()); err != nil {
+	if err := s.check(cmp.Or(s.recent.close(), s.History.Flush(), s.recent.remove())); err != nil {
 		return err
 	}
 	s.log.Info("indexed the archive", "height", s.History.Height(), "from", resumed, "took", time.Since(start))

@@ -24,6 +24,8 @@ type Source struct {
 	Verifiers protocol.Verifiers
 	// Fetch mends the archive, should a block that must be replayed be damaged.
 	Fetch Fetch
+	// GiveWay, if set, is called by Reindex after each second of work, and may hold it up while the node is busy.
+	GiveWay func(context.Context)
 	// Restored, if set, is told the height from which the replay begins.
 	Restored func(height uint64)
 	// Replayed, if set, is shown the ledger just after each block that is replayed.

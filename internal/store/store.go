@@ -3,7 +3,7 @@
 //
 // Load starts from a checkpoint that both the archive and the index reach. Replaying the archive from there rebuilds
 // both the ledger and the index, whatever a crash has destroyed. If the index reaches none, Load goes on without it, and
-// Reindex builds it behind. With no checkpoint at all, the replay starts at the first block. Whatever lies above the
+// Reindex builds it behind, while a recent index stands in (recent.go). With no checkpoint at all, the replay starts at the first block. Whatever lies above the
 // archive's end is dropped at Open.
 //
 // A store can also go on from a snapshot of its peers', and get the blocks before that later: see incoming.go.
@@ -51,6 +51,7 @@ type Options struct {
 
 // A Store is safe for one goroutine that appends beside any number that do anything else.
 type Store struct {
+	// History is the whole index. Index returns the one that is up to date, which differs while this is being built.
 	History *history.Index
 
 	archive     *archive.Archive
@@ -58,6 +59,7 @@ type Store struct {
 	keeper      keeper
 	waypoints   waypoints
 	feed        feed
+	recent      standIn
 	shelf       shelf
 	damageMet   atomic.Uint64
 	unmended    sync.Map // the first heights of the volumes that are known to be damaged
@@ -93,7 +95,10 @@ func Open(folder string, o Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.archive.Close(), s.lock.Close())
 	}
-	if err := removeIf(indexedOf(s.checkpoints), above(s.History.Height())); err != nil {
+	if err = removeIf(indexedOf(s.checkpoints), above(s.History.Height())); err == nil {
+		err = s.recent.resume(s.Height())
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.History.Close(), s.archive.Close(), s.lock.Close())
 	}
 	s.alive, s.stop = context.WithCancelCause(context.Background())
@@ -104,6 +109,7 @@ func Open(folder string, o Options) (*Store, error) {
 // openDerived opens the index, and drops whatever was made from blocks that the archive no longer has.
 // It comes before any block is appended, since a recovery may put other blocks at those heights.
 func (s *Store) openDerived(fsys disk.FS, index string, generation int) (err error) {
+	s.recent = standIn{fsys: fsys, folder: fsys.PathJoin(index, recentFolder), archive: s.archive, generation: generation, log: s.log}
 	if err := dropStatesAbove(s.checkpoints, s.Height()); err != nil {
 		return err
 	}
@@ -251,9 +257,9 @@ func (s *Store) Command(run *protocol.Posting) ([]byte, error) {
 func (s *Store) Close() error {
 	var err error
 	if s.Err() == nil {
-		err = errors.Join(s.SaveTip(), s.History.Flush())
+		err = errors.Join(s.SaveTip(), s.flushIndexes())
 	}
 	s.stop(errClosed)
 	s.background.Wait()
-	return errors.Join(err, s.archive.Close(), s.History.Close(), s.lock.Close())
+	return errors.Join(err, s.archive.Close(), s.recent.close(), s.History.Close(), s.lock.Close())
 }

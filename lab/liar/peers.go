@@ -118,7 +118,8 @@ func (l *Liar) junk(topic peer.Topic, message []byte) []byte {
 	case isReply && topic == fetchTopic:
 		l.count("false_bundles", 1)
 		return garble(message)
-	case isReply && (topic == catchup.TopicOffer || topic == catchup.TopicPiece || topic == catchup.TopicHistory):
+	case isReply && (topic == catchup.TopicOffer || topic == catchup.TopicPiece || topic == catchup.TopicHistory),
+		isReply && (topic == catchup.TopicExcerpt || topic == catchup.TopicExcerptDigest):
 		l.count("false_history", 1)
 		return garble(message)
 	case isReply && topic == reportTopic:

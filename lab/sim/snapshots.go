@@ -90,6 +90,10 @@ func (g *gang) poison(from *machine, topic peer.Topic, answer []byte) []byte {
 			return nil
 		}
 		parts = slices.Delete(parts, 1, 2)
+	case catchup.TopicExcerpt: // The liars agree that nobody has ever paid.
+		parts[len(parts)-1] = []byte{0}
+	case catchup.TopicExcerptDigest:
+		parts[len(parts)-1] = new(protocol.HashOf([]byte{0}))[:]
 	}
 	g.done["lies about snapshots"]++
 	return append([]byte{0}, catchup.Pack(parts)...)
@@ -114,5 +118,5 @@ func (g *gang) falsify(from *machine, m protocol.Manifest) *protocol.Manifest {
 }
 
 func isAboutSnapshots(topic peer.Topic) bool {
-	return topic == catchup.TopicOffer || topic == catchup.TopicPiece || topic == catchup.TopicHistory
+	return slices.Contains([]peer.Topic{catchup.TopicOffer, catchup.TopicPiece, catchup.TopicHistory, catchup.TopicExcerpt, catchup.TopicExcerptDigest}, topic)
 }

@@ -22,15 +22,20 @@ func (s *Server) history(ctx context.Context, args []uint64) ([][]byte, error) {
 	if len(blocks) == 0 {
 		return nil, err
 	}
-	if pace := int64(min(args[1], bytesPerSecond)); pace > 0 {
-		peer.PaceReply(ctx, max(pace, 2*slowestRate))
-	}
+	paceReply(ctx, args[1])
 	certificates, _ := s.store.CertificatesOf(last+1-uint64(len(blocks)), last) // The blocks are proved without them.
 	head, size := [][]byte{previous[:]}, len(Pack(certificates))
 	for i := 0; i < len(certificates); i += 1 + size/certificateBytes {
 		head = append(head, certificates[i])
 	}
 	return append([][]byte{Pack(head)}, blocks...), nil
+}
+
+// paceReply keeps a reply to the bytes a second that its caller has asked for, unless that is 0.
+func paceReply(ctx context.Context, asked uint64) {
+	if pace := int64(min(asked, bytesPerSecond)); pace > 0 {
+		peer.PaceReply(ctx, max(pace, 2*slowestRate))
+	}
 }
 
 // certificateBytes bounds those of one reply, since a quiet ledger has a certificate for every other block.

@@ -38,7 +38,7 @@ type Peers struct {
 	givenUp atomic.Int32
 	// These count the times that askAll ran out of time, since it last heard enough. Each question has its own links, and
 	// so its own count.
-	digestExtensions, rivalExtensions, offerExtensions, manifestExtensions atomic.Int32
+	digestExtensions, rivalExtensions, offerExtensions, manifestExtensions, excerptExtensions atomic.Int32
 }
 
 // NewPeers asks over mesh, and tells lies of each reply that no honest peer could have given.

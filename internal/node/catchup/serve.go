@@ -4,7 +4,8 @@
 // No peer is believed. Handovers and certificates carry 2f+1 signatures, and a
 // run of blocks counts only if it chains from the node's own last outcome to a
 // certificate, which is checked before any of it is applied. A piece of a
-// snapshot counts only if it matches a manifest that f+1 nodes have signed.
+// snapshot counts only if it matches a manifest that f+1 nodes have signed, and an
+// excerpt of the index only if f+1 nodes give its hash.
 package catchup
 
 import (
@@ -49,6 +50,11 @@ const (
 	// TopicHistory takes a height, and the bytes a second at which to reply. The reply is as for TopicRun, but its first part
 	// is a list: the hash, then certificates of some of the blocks.
 	TopicHistory peer.Topic = "history"
+	// TopicExcerpt takes a height, a posting's number and a pace. The reply is the hash of that height's outcome, then an
+	// excerpt of the index: the last postings up to both.
+	TopicExcerpt peer.Topic = "excerpt"
+	// TopicExcerptDigest takes the first two of those. The reply is the same, with the excerpt's hash in its place.
+	TopicExcerptDigest peer.Topic = "excerpt-digest"
 )
 
 // spanBytes leaves room for the largest block after a certificate's worth of others.
@@ -91,6 +97,8 @@ func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster
 	})
 	s.serveTo(mesh, s.isReader, TopicDigest, 1, s.digests)
 	s.serveTo(mesh, s.isReader, TopicHistory, 2, s.history)
+	s.serveTo(mesh, s.isReader, TopicExcerpt, 3, s.excerpt)
+	s.serveTo(mesh, s.isReader, TopicExcerptDigest, 2, s.excerptDigest)
 	return s
 }
 
@@ -186,6 +194,8 @@ func (s *Server) serveTo(mesh *peer.Mesh, welcome func(peer.ID) bool, topic peer
 			cost = func(bytes int, _ time.Duration) time.Duration { return mirrorCost(bytes, 0) }
 		} else if isMirror {
 			q.topic, cost = "", mirrorCost
+		} else if topic == TopicExcerpt || topic == TopicExcerptDigest {
+			cost = excerptCost
 		}
 		t, _ := s.turns.LoadOrStore(q, make(turn, 1))
 		return t.(turn).take(ctx, cost, func() ([]byte, error) {

@@ -24,8 +24,14 @@ import (
 func (m *Monitor) AdminServer() *http.Server {
 	m.addGauges()
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { m.report(w, false) })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { m.report(w, true) })
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { m.report(w, func(api.Health) bool { return true }) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("for") == "syncs" {
+			m.report(w, api.Health.Serves)
+		} else { // Scripts take the next node down on this answer, so it waits for all history.
+			m.report(w, api.Health.HasAllHistory)
+		}
+	})
 	mux.Handle("GET /metrics", promhttp.HandlerFor(m.Metrics.Registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -33,11 +39,11 @@ func (m *Monitor) AdminServer() *http.Server {
 	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 }
 
-func (m *Monitor) report(w http.ResponseWriter, mustBeReady bool) {
+func (m *Monitor) report(w http.ResponseWriter, isGood func(api.Health) bool) {
 	health := m.Health()
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set(home.KeyHeader, m.Home.PublicKey().String())
-	if mustBeReady && (health.State != api.Ready || health.Indexing) {
+	if !isGood(health) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(w).Encode(health) // fails only if the caller has gone
@@ -61,6 +67,8 @@ func (m *Monitor) addGauges() {
 		return limit, free
 	}
 	gauge("ready", "1 if the node answers clients and votes, and its trial commands are confirmed.", func() float64 { return oneIf(m.Health().State == api.Ready) })
+	gauge("serving", "1 if the node is ready, and has the history that devices' syncs need.", func() float64 { return oneIf(m.Health().Serves()) })
+	gauge("indexing", "1 if the node does not have all history, since its index is being built.", func() float64 { return oneIf(m.Replica.Store.Reindexing()) })
 	gauge("voting", "1 if the node votes in consensus.", func() float64 { return oneIf(m.Health().Voting) })
 	gauge("quorum_lost", "1 if the node reaches no quorum, or nothing is confirmed in time.", func() float64 {
 		state := m.Health().State
@@ -81,6 +89,7 @@ func (m *Monitor) addGauges() {
 	gauge("certified_height", "The highest certificate held.", func() float64 { return float64(m.Health().Certified) })
 	gauge("saved_height", "The last block that is durable in the archive.", func() float64 { return float64(m.Replica.Store.Height()) })
 	gauge("indexed_height", "The last block in the history index.", func() float64 { return float64(m.Replica.Store.History.Height()) })
+	gauge("history_after_seconds", "The time, since 1970, after which the node has all history. It is 0 if nothing is lacking.", func() float64 { return float64(m.Replica.Store.Index().After() / 1000) })
 	gauge("lacking_blocks", "Blocks that a snapshot has skipped, and that have yet to be fetched.", func() float64 { return float64(m.Replica.Store.Lacking()) })
 	gauge("disk_size_bytes", "The size of the data folder's disk.", func() float64 { size, _ := disk.Space(m.Home.DataDir()); return size })
 	gauge("disk_free_bytes", "The room left on that disk.", func() float64 { _, free := disk.Space(m.Home.DataDir()); return free })

@@ -79,7 +79,7 @@ func (m *Monitor) Health() api.Health {
 		LacksHandover: loaded && m.Replica.Tip().Epoch < roster.Epoch(),
 	}
 	if health.Indexing {
-		health.Indexed = m.Replica.Store.History.Height()
+		health.Indexed, health.HasRecent = m.Replica.Store.History.Height(), loaded && m.Rejoiner.HasRecentHistory()
 	}
 	m.Replica.Look(func(l *ledger.Ledger) { health.Spends = l.SpendCount() })
 	if m.Members.Retired() {

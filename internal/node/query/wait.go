@@ -172,11 +172,11 @@ func (s *Service) spreadNews(ctx context.Context) error {
 	}
 	lobby := s.Gate.Lobby
 	for range throttle.Every(ctx, lobbyEvery) {
-		if _, err := s.Serving(); err != nil || s.Replica.Store.Reindexing() {
+		if _, err := s.Serving(); err != nil {
 			lobby.EndNews()
 			continue
 		}
-		index := s.Replica.Store.History
+		index := s.Replica.Store.Index()
 		if from, to = to, index.Mark(); s.Replica.Await(ctx, s.Replica.Certified, to.Height()) != nil || !lobby.Watches() {
 			continue
 		}

@@ -7,16 +7,50 @@ import (
 	"fmt"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // historyWaits is how long history waits for a node that neither votes nor gets any nearer to it. Its committee may have stopped.
 const historyWaits = 20 * time.Second
 
+// longestWayGiven is how long a rush holds up one step, which takes a few seconds. Ten members can fake a rush, and must not keep a node from its history.
+const longestWayGiven = 20 * time.Second
+
 // noteHurry keeps history off the line, which the node needs in order to vote.
 func (r *Rejoiner) noteHurry() { r.hurried.Store(new(time.Now())) }
+
+// awaitSpareLine returns once the node may fetch something that can wait, with the pace at which it may.
+func (r *Rejoiner) awaitSpareLine(ctx context.Context, hasVoted func() bool) (pace int64, _ error) {
+	for {
+		if !r.Members.Seated() && r.Prober.HasCaughtUp() { // It has no votes to delay, and a change of committee may be waiting for it.
+			return 0, nil
+		} else if hasVoted() {
+			r.giveWay(ctx)
+			r.noteHurry()
+			return r.Peers.SparePace(), nil
+		} else if time.Since(*r.hurried.Load()) >= historyWaits {
+			return r.Peers.SparePace(), nil
+		} else if err := throttle.Sleep(ctx, retryEvery); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// giveWay comes before each step of the work on history, and waits for a rush to end.
+func (r *Rejoiner) giveWay(ctx context.Context) {
+	rush := func() (lasts bool) {
+		r.Replica.Look(func(l *ledger.Ledger) {
+			lasts = l.RushLasts(max(protocol.Period(protocol.TimeOf(time.Now())-l.Time()), 0))
+		})
+		return lasts
+	}
+	for began := time.Now(); rush() && time.Since(began) < longestWayGiven && throttle.Sleep(ctx, retryEvery) == nil; {
+	}
+}
 
 // FetchHistory fills the gaps that snapshots have left in the archive, newest first, while the node has nothing more
 // urgent to fetch. It returns nil once the archive is whole. A new gap comes only with a new start.
@@ -31,12 +65,10 @@ func (r *Rejoiner) FetchHistory(ctx context.Context, hasVoted func() bool) error
 		if err := throttle.Sleep(ctx, pause); err != nil {
 			return err
 		}
-		pace := r.Peers.SparePace()
-		if !r.Members.Seated() && r.Prober.HasCaughtUp() { // It has no votes to delay, and a change of committee may be waiting for it.
-			pace = 0
-		} else if hasVoted() {
-			r.noteHurry()
-		} else if pause = retryEvery; time.Since(*r.hurried.Load()) < historyWaits {
+		pace, err := r.awaitSpareLine(ctx, hasVoted)
+		if err != nil {
+			return err
+		} else if pause = retryEvery; r.excerpting.Load() {
 			continue
 		}
 		if err := r.fillGap(ctx, pace); err == nil {

@@ -5,6 +5,7 @@
 // has, asks 2f peers how far the committee has got, and fetches the rest from their archives (blocks.go).
 //
 // If that is far, it takes a snapshot (snapshot.go), and fetches the blocks before it once it votes (history.go).
+// Before those blocks it fetches the postings that devices are likely to ask about (recent.go).
 package rejoin
 
 import (
@@ -54,6 +55,8 @@ type Rejoiner struct {
 
 	transfer atomic.Pointer[Transfer]
 	hurried  atomic.Pointer[time.Time] // when the node last voted, or got nearer to that
+	// excerpting keeps old blocks off the line while recent postings are coming.
+	excerpting atomic.Bool
 
 	early    *stream       // begun while the ledger was loading
 	joined   bool          // it has caught up once, since it started
@@ -119,7 +122,7 @@ func (r *Rejoiner) Load(ctx context.Context) error {
 // Reindex builds the index, if Load has left it behind. The node takes part meanwhile, and learns of handovers that way.
 func (r *Rejoiner) Reindex(ctx context.Context) error {
 	verifiers := protocol.Verifiers(func(epoch uint32) (protocol.Verifier, error) { return r.Members.Roster().BlockVerifier(epoch) })
-	return r.Replica.Store.Reindex(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.FetchBlocks})
+	return r.Replica.Store.Reindex(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.FetchBlocks, GiveWay: r.giveWay})
 }
 
 func (r *Rejoiner) awaitBlocks(ctx context.Context, height uint64) ([][]byte, error) {

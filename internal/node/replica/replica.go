@@ -239,10 +239,7 @@ func (r *Replica) Await(ctx context.Context, height func() uint64, target uint64
 
 // Archived returns the command that brought an entry by a height, or nil if none had.
 func (r *Replica) Archived(ctx context.Context, verifier protocol.Verifier, height uint64, entry protocol.SpendID) (*protocol.Verified, error) {
-	if r.Store.Reindexing() {
-		return nil, store.ErrReindexing
-	}
-	run, err := r.Store.History.Run(ctx, height, entry)
+	run, err := r.Store.Index().Run(ctx, height, entry)
 	if err != nil || run == nil {
 		return nil, err
 	}

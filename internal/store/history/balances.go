@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"sort"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -84,9 +83,9 @@ type reckonedRun struct {
 	paid            protocol.Amount
 }
 
-// beginSheet returns nil unless a sheet is due after a generation.
+// beginSheet returns nil unless a sheet is due after a generation. A recent index has no balances to begin from.
 func (x *Index) beginSheet(g *generation, at progress) (k *reckoning, err error) {
-	if x.sheetDebt += int64(g.count); x.sheetDebt <= int64(x.generation/sheetsPerGeneration) {
+	if x.sheetDebt += int64(g.count); x.sheetDebt <= int64(x.generation/sheetsPerGeneration) || x.reach.Base > 0 {
 		return nil, nil
 	}
 	err = x.browse(at, func(r *reader) {
@@ -151,7 +150,7 @@ func (l *lateSheets) after(r *reader, number uint64) *sheet {
 
 // lastBefore returns the number of the last posting before a time.
 func (r *reader) lastBefore(t protocol.Time) uint64 {
-	return uint64(sort.Search(int(r.now.Postings), func(before int) bool { return r.head(uint64(before)+1).time >= t }))
+	return r.lastUnless(func(h head) bool { return h.time >= t })
 }
 
 // PastBalances answers a QueryPastBalances.
@@ -159,7 +158,7 @@ func (x *Index) PastBalances(ctx context.Context, q *protocol.Query) (*protocol.
 	page := &protocol.PastBalances{Rows: []protocol.PastBalance{}}
 	err := x.read(ctx, q.Height, func(r *reader) {
 		last := min(r.lastBefore(protocol.Time(q.Since)), r.lastAt(q.Height))
-		if last == 0 || r.err != nil {
+		if !r.need(r.Base == 0) || last == 0 {
 			return
 		}
 		page.Height = r.head(last).height

@@ -11,6 +11,7 @@
 //	a group, generation's last posting  -> the table of its pages
 //	b posting's number, page            -> some of the balances after that posting
 //	d device, a run's last seq          -> the run's number
+//	f                                   -> how far back a recent index reaches: see recent.go
 //	p number                            -> the posting; a long run's entries stay in the archive
 //	z                                   -> the progress at the last generation's end
 //
@@ -37,7 +38,7 @@ import (
 // maxBacklog is how many blocks may wait to be indexed before Add holds the ledger back.
 const maxBacklog = 64
 
-var errClosed = errors.New("the history index is closed")
+var errClosed = protocol.Errorf(protocol.Unavailable, "this node has closed its history index; try another")
 
 // An Index is written in the background, so that no sync waits for it. Blocks are turned into items on
 // any number of cores, one goroutine puts them in order, and another writes out the generation before.
@@ -58,6 +59,7 @@ type Index struct {
 
 	mu       sync.RWMutex
 	progress progress
+	reach    reach
 	heads    heads
 	shelves  []shelf // of the latest generations on disk, oldest first; replaced, and never changed
 	growing  *generation
@@ -147,19 +149,29 @@ func (x *Index) writeRows(b *block) error {
 	} else if len(b.prepared) == 0 {
 		return nil
 	}
-	// Without an index, a batch fails only when it is committed.
 	batch := x.db.NewBatch()
 	defer batch.Close()
+	setRows(batch, x.progress.Postings, b)
+	return batch.Commit(pebble.NoSync)
+}
+
+// setRows numbers a block's postings on from one. Without an index, a batch fails only when it is committed.
+func setRows(batch *pebble.Batch, after uint64, b *block) {
 	var value []byte
 	for i := range b.prepared {
-		p, number := &b.prepared[i], x.progress.Postings+uint64(i)+1
+		p, number := &b.prepared[i], after+uint64(i)+1
 		value = p.appendTo(value[:0])
 		_ = batch.Set(postingKey(number), value, nil)
 		if p.Run.Device != 0 {
 			_ = batch.Set(runKey(p.Run.Device, p.Run.Last()), binary.AppendUvarint(value[:0], number), nil)
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+}
+
+// setRow is for a value of a fixed size.
+func setRow(batch *pebble.Batch, key []byte, value any) {
+	row, _ := binary.Append(nil, binary.BigEndian, value)
+	_ = batch.Set(key, row, nil)
 }
 
 // publish lets readers see a block whose rows are in the database. It returns how many items the generation has.
@@ -207,7 +219,7 @@ func (x *Index) Height() uint64 {
 	return x.progress.Height
 }
 
-// at runs use once the index has reached a height. An error from use means that the index is bad, unless it is the archive's.
+// at runs use once the index has reached a height. An error from use means that the index is bad, unless it is the archive's or ErrLacking.
 func (x *Index) at(ctx context.Context, height uint64, use func(progress) error) error {
 	x.inUse.RLock()
 	defer x.inUse.RUnlock()
@@ -229,7 +241,7 @@ func (x *Index) at(ctx context.Context, height uint64, use func(progress) error)
 }
 
 func (x *Index) judge(err error) error {
-	if err == nil || isArchives(err) {
+	if err == nil || err == ErrLacking || isArchives(err) {
 		return err
 	}
 	return x.db.fail(err)

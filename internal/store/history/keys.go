@@ -13,7 +13,7 @@ const (
 	postingRows = 'p'
 )
 
-var progressKey = []byte{'z'}
+var reachKey, progressKey = []byte{'f'}, []byte{'z'}
 
 func tableKey(g group, last uint64) []byte {
 	return pairKey(tableRows, uint32(g), last)

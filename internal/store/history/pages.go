@@ -143,37 +143,42 @@ type pageWriter struct {
 	size        int // of the table's finished pages
 }
 
-func (x *Index) writeGeneration(g *generation, at progress) error {
-	w := &pageWriter{x: x, batch: x.db.NewBatch(), shelf: shelf{start: g.start, last: at.Postings}, start: g.start, end: at}
-	defer w.batch.Close()
+func (x *Index) writeGeneration(g *generation, at progress) (err error) {
+	batch := x.db.NewBatch()
+	defer batch.Close()
+	var tables shelf
 	if g.count > 0 {
 		sheet, err := x.beginSheet(g, at)
 		if err != nil {
 			return err
 		}
-		g.sorted(func(account protocol.AccountID, at position, b body) {
-			if w.add(account, at, b); sheet != nil {
-				sheet.add(account, at, b)
-			}
-		})
-		w.endTable()
-		if w.write(); w.err == nil {
-			w.err = x.pages.SyncData()
+		if tables, err = x.writePages(batch, g, at, sheet); err != nil {
+			return err
 		}
 		if sheet != nil {
-			x.addSheet(w.batch, sheet)
+			x.addSheet(batch, sheet)
 		}
 	}
-	if w.err != nil {
-		return w.err
-	}
-	value, _ := binary.Append(nil, binary.BigEndian, saved{at, x.written, x.sheetDebt})
-	_ = w.batch.Set(progressKey, value, nil)
-	err := w.batch.Commit(pebble.NoSync)
-	if err == nil && g.count > 0 {
-		x.shelve(w.shelf)
+	setRow(batch, progressKey, saved{at, x.written, x.sheetDebt})
+	if err = batch.Commit(pebble.NoSync); err == nil && g.count > 0 {
+		x.shelve(tables)
 	}
 	return err
+}
+
+// writePages makes a generation's pages durable, and adds its tables to a batch. It shows each item to sheet, unless that is nil.
+func (x *Index) writePages(batch *pebble.Batch, g *generation, end progress, sheet *reckoning) (shelf, error) {
+	w := &pageWriter{x: x, batch: batch, shelf: shelf{start: g.start, last: end.Postings}, start: g.start, end: end}
+	g.sorted(func(account protocol.AccountID, at position, b body) {
+		if w.add(account, at, b); sheet != nil {
+			sheet.add(account, at, b)
+		}
+	})
+	w.endTable()
+	if w.write(); w.err == nil {
+		w.err = x.pages.SyncData()
+	}
+	return w.shelf, w.err
 }
 
 func (w *pageWriter) add(account protocol.AccountID, at position, b body) {

@@ -60,6 +60,9 @@ func (x *Index) StatementIn(ctx context.Context, q *protocol.Query, room *Room) 
 	}
 	page := &protocol.Statement{Entries: slices.Grow(room.page[:0], 1)}
 	err = x.read(ctx, q.Height, func(r *reader) {
+		if from.Posting > 0 && r.need(r.knowsNumbers()) {
+			from.Posting += r.Shift
+		}
 		within := walk{account: q.Account, low: 1, high: r.now.Postings, backward: q.Newest, since: q.Since}
 		if q.Newest && r.now.Height > top+nearBlocks {
 			within.high = r.lastAt(top)
@@ -76,7 +79,11 @@ func (x *Index) StatementIn(ctx context.Context, q *protocol.Query, room *Room) 
 		case height > 0 && !q.Newest:
 			within.low = r.lastAt(height-1) + 1
 		}
-		r.room = room
+		// A search that ends at the floor might have gone further. Going backward, the floor matters only if the page does not fill.
+		if !r.need(q.Newest || r.isWhole() || within.low > r.Floor.Postings+1 || height > r.Floor.Height) {
+			return
+		}
+		within.low, r.room = max(within.low, r.Floor.Postings+1), room
 		r.statement(within, func(number, height uint64, lines func() []protocol.Line) bool {
 			switch {
 			case q.Newest && height <= q.Since:
@@ -84,10 +91,11 @@ func (x *Index) StatementIn(ctx context.Context, q *protocol.Query, room *Room) 
 			case height > top:
 				return q.Newest
 			case number == from.Posting:
-				return fill(page, q, lines(), from)
+				return r.fill(page, q, lines(), from)
 			}
-			return fill(page, q, lines(), cursor{Posting: number})
+			return r.fill(page, q, lines(), cursor{Posting: number})
 		})
+		r.need(!q.Newest || page.Next != nil || q.Since >= r.Floor.Height)
 		room.page = page.Entries
 	})
 	if err != nil {
@@ -168,13 +176,14 @@ func (r *reader) recentRun(number uint64, h *head, lines []protocol.Line) (_ []p
 }
 
 // fill adds a posting's lines to a page, from a cursor on, and reports whether all of them fitted.
-func fill(page *protocol.Statement, q *protocol.Query, lines []protocol.Line, at cursor) bool {
+func (r *reader) fill(page *protocol.Statement, q *protocol.Query, lines []protocol.Line, at cursor) bool {
 	if q.Newest {
 		slices.Reverse(lines)
 	}
 	for ; int(at.Lines) < len(lines); at.Lines++ {
 		if len(page.Entries) == q.PageSize() {
-			page.Next = at.encode()
+			r.need(r.knowsNumbers())
+			page.Next = cursor{at.Posting - r.Shift, at.Lines}.encode()
 			return false
 		}
 		page.Entries = append(page.Entries, lines[at.Lines])
@@ -191,7 +200,9 @@ func (x *Index) Journal(ctx context.Context, q *protocol.Query) (*protocol.Journ
 	}
 	page := &protocol.Journal{Postings: []byte{}}
 	err = x.read(ctx, q.Height, func(r *reader) {
-		if lowest > 0 {
+		if !r.need(r.Base == 0) {
+			return
+		} else if lowest > 0 {
 			from.Posting = r.lastAt(lowest-1) + 1
 		}
 		for number := max(from.Posting, 1); number <= r.now.Postings; number++ {

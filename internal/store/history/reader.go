@@ -19,6 +19,7 @@ import (
 type reader struct {
 	x       *Index
 	now     progress
+	reach   // as of its start. It must pass over any rows that are prepended meanwhile.
 	err     error
 	rows    map[byte]*pebble.Iterator // by the kind of row
 	room    *Room
@@ -48,6 +49,9 @@ func (x *Index) read(ctx context.Context, height uint64, use func(*reader)) erro
 func (x *Index) browse(now progress, use func(*reader)) error {
 	r := &reader{x: x, now: now, rows: map[byte]*pebble.Iterator{}, room: new(Room), scratch: scratches.Get().(*scratch)}
 	defer scratches.Put(r.scratch)
+	x.mu.RLock()
+	r.reach = x.reach
+	x.mu.RUnlock()
 	use(r)
 	for _, rows := range r.rows {
 		r.check(rows.Close())
@@ -92,8 +96,12 @@ func (r *reader) each(from []byte, visit func(key, value []byte)) {
 
 // row returns that of a posting which must exist. It is valid until the next call.
 func (r *reader) row(number uint64) row {
-	key := postingKey(number)
-	_, value, ok := r.seek(key, len(key))
+	return r.rowAfter(func(rows *pebble.Iterator) bool { return rows.SeekGE(postingKey(number)) }, number)
+}
+
+// rowAfter is row, for a caller that knows a shorter step to it.
+func (r *reader) rowAfter(step func(*pebble.Iterator) bool, number uint64) row {
+	_, value, ok := r.move(postingKey(number), step)
 	if !ok {
 		r.check(fmt.Errorf("posting %d is missing", number))
 		return row{}
@@ -104,8 +112,9 @@ func (r *reader) row(number uint64) row {
 }
 
 // posting is row, with a long run's entries fetched from the archive. The entries last as long as the room.
-func (r *reader) posting(number uint64) protocol.Posting {
-	p := r.row(number)
+func (r *reader) posting(number uint64) protocol.Posting { return r.withEntries(r.row(number)) }
+
+func (r *reader) withEntries(p row) protocol.Posting {
 	if p.part.Size > 0 && r.err == nil {
 		if p.Run.Data, r.err = r.x.archive.ReadPart(p.part); r.err != nil && r.err != archive.ErrOtherPart {
 			r.err = archiveError{r.err}
@@ -134,14 +143,22 @@ func (r *reader) head(number uint64) (h head) {
 
 // lastAt returns the number of the last posting up to a height.
 func (r *reader) lastAt(height uint64) uint64 {
-	return uint64(sort.Search(int(r.now.Postings), func(before int) bool { return r.head(uint64(before)+1).height > height }))
+	return r.lastUnless(func(h head) bool { return h.height > height })
+}
+
+// lastUnless returns the number of the last posting that is not too late, or that of the floor if all above it are.
+func (r *reader) lastUnless(tooLate func(head) bool) uint64 {
+	floor := r.Floor.Postings
+	return floor + uint64(sort.Search(int(r.now.Postings-floor), func(before int) bool { return tooLate(r.head(floor + uint64(before) + 1)) }))
 }
 
 // runFrom returns the number of a device's first run that ends at a spend or later, or 0.
 func (r *reader) runFrom(id protocol.SpendID) uint64 {
 	_, value, _ := r.seek(runKey(id.Device, id.Seq), pairPrefix)
-	number, _ := binary.Uvarint(value)
-	return number
+	if number, _ := binary.Uvarint(value); number > r.Floor.Postings {
+		return number
+	}
+	return 0
 }
 
 // inMemory returns an account's view of the generations that are not on disk yet, oldest first. Call it before

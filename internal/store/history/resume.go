@@ -27,7 +27,7 @@ func (x *Index) resume() (err error) {
 	}
 	return x.browse(x.progress, func(r *reader) {
 		last := x.progress.Postings
-		number := last - min(last, x.heads.size)
+		number := last - min(last-r.Floor.Postings, x.heads.size)
 		r.each(postingKey(number+1), func(_, value []byte) {
 			p, err := readRow(value)
 			if number++; r.check(err) {
@@ -44,12 +44,7 @@ func (x *Index) pagesPath() string { return x.db.fs.PathJoin(x.db.folder, "PAGES
 
 func (x *Index) loadProgress() error {
 	var at saved
-	value, closer, err := x.db.Get(progressKey)
-	if err == nil {
-		_, err = binary.Decode(value, binary.BigEndian, &at)
-		err = errors.Join(err, closer.Close())
-	}
-	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+	if err := errors.Join(x.getRow(progressKey, &at), x.getRow(reachKey, &x.reach)); err != nil {
 		return err
 	}
 	x.progress, x.written, x.growing = at.Progress, at.Written, generationAfter(at.Progress)
@@ -60,6 +55,18 @@ func (x *Index) loadProgress() error {
 		return fmt.Errorf("its pages end after %d bytes of %d", info.Size(), x.written)
 	}
 	return err
+}
+
+// getRow undoes setRow. It leaves the value alone if there is no such row.
+func (x *Index) getRow(key []byte, value any) error {
+	row, closer, err := x.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = binary.Decode(row, binary.BigEndian, value)
+	return errors.Join(err, closer.Close())
 }
 
 // dropLaterRows removes the postings of a generation that a crash cut short. A recovery may put other blocks at their heights.

@@ -55,9 +55,10 @@ func (x *Index) TellIn(ctx context.Context, q *protocol.Query, views []protocol.
 		r.room = room
 		t := &telling{reader: r, q: q, views: views, told: room.told}
 		t.listSearches()
-		own, sales := t.findRuns()
-		t.tellSales(ctx, sales)
-		t.tellOwn(ctx, own)
+		if own, sales := t.findRuns(); t.err == nil {
+			t.tellSales(ctx, sales)
+			t.tellOwn(ctx, own)
+		}
 	})
 	return cmp.Or(err, ctx.Err())
 }
@@ -120,7 +121,8 @@ func (t *telling) findRuns() (own, sales []want) {
 				s.head = t.head(s.number)
 			}
 		}
-		if !s.head.has(s.SpendID) || s.head.height > t.q.Height { // Entry 0 counts as confirmed, and is in no run.
+		t.need(s.head.has(s.SpendID) || s.Seq == 0 || t.isWhole()) // Entry 0 counts as confirmed, and is in no run.
+		if !s.head.has(s.SpendID) || s.head.height > t.q.Height {
 			continue
 		}
 		if w := want(positionOf(s.number, s.Seq-s.head.first+1))<<searchBits | want(i); s.head.account == t.q.Account {
@@ -231,6 +233,7 @@ func (x *Index) Run(ctx context.Context, height uint64, id protocol.SpendID) (ru
 				p.Run.Data, run = nil, &p
 			}
 		}
+		r.need(run != nil || r.isWhole())
 	})
 	return run, err
 }

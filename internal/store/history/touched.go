@@ -18,6 +18,9 @@ func (x *Index) Mark() Mark {
 // Touched visits, perhaps many times, each account whose statement has gained a line between
 // two marks. It uses only memory, and reports false if some of those postings are no longer there.
 func (x *Index) Touched(from, to Mark, visit func(protocol.AccountID)) (whole bool) {
+	if from.at.Postings > to.at.Postings { // The first mark is of a recent index, which this one has replaced.
+		return false
+	}
 	x.mu.RLock()
 	generations := []generation{*x.growing}
 	if x.ended != nil {
