@@ -140,7 +140,7 @@ func (l *large) crowdWhileIndexing() {
 	first.await(started, "has indexed the openings", func(h api.Health) bool { return isReady(h) && h.Indexed > uint64(*accounts/protocol.MaxOpenings) })
 	var crowd sync.WaitGroup
 	crowd.Go(l.crowd)
-	l.Indexed = first.await(started, "has its index", isIndexed)
+	l.Indexed = first.await(started, "has its index", api.Health.HasAllHistory)
 	crowd.Wait()
 }
 

@@ -4,6 +4,7 @@
 //	age.go     makes the ledger, with the real ledger and store
 //	traders.go makes the syncs, and times them
 //	trial.go   runs the nodes, and empties, restores or restarts one
+//	recent.go  is the device whose whole sync an emptied node must serve
 //	large.go   times syncs beside a steward's reads, and measures memory in a crowd
 package main
 
@@ -13,6 +14,7 @@ import (
 	"fmt"
 	"log"
 	"strings"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -27,6 +29,7 @@ var (
 	nodes    = flag.Int("nodes", 7, "the committee's size")
 	mbit     = flag.Float64("mbit", 50, "the node's line, each way")
 	scale    = flag.Float64("scale", 1, "multiplies the number of blocks")
+	away     = flag.Duration("away", 24*time.Hour, "how much of the ledger's trade a recent device has missed")
 	commands = flag.String("commands", "overview,overview,overview,report near-limit,report dormant,account list nobody,account list --held,export books,levy charge 1.00", "what the steward runs in the case reads")
 	// -whole is off since it adds some minutes for each million blocks. Set it for the runbook's figures (journal/snapshots.md).
 	whole   = flag.Bool("whole", false, "also wait for the node's history and index, and then back it up and restore it")
@@ -44,12 +47,16 @@ type result struct {
 	SnapshotAt    uint64  `json:"snapshot_height,omitzero"`
 	CommandsMbit  float64 `json:"commands_mbit"`
 	Votes         float64 `json:"votes_s"`
+	// Serves is until it has answered a recent device's whole sync, and ServesAll until it has a grant's lifetime of history.
+	Serves        float64 `json:"serves_s,omitzero"`
+	ServesAll     float64 `json:"serves_all_s,omitzero"`
 	Whole         float64 `json:"whole_s,omitzero"`
 	Indexed       float64 `json:"indexed_s,omitzero"`
 	RestoreCopy   float64 `json:"restore_copy_s,omitzero"`
 	RestoredVotes float64 `json:"restored_votes_s,omitzero"`
 	RestoredIndex float64 `json:"restored_indexed_s,omitzero"`
-	// These are the waits of syncs through the other nodes: before the fault, until the node votes, and in the minute after.
+	// These are the waits of syncs through the other nodes: before the fault, until the node votes, and from then until it
+	// has a grant's lifetime of history, or for a minute if that is longer.
 	Usual      waits `json:"usual_wait_ms"`
 	Meanwhile  waits `json:"meanwhile_wait_ms"`
 	Afterwards waits `json:"afterwards_wait_ms"`

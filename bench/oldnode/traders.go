@@ -88,7 +88,11 @@ func (t *traders) take(turns int) int {
 // syncs go without, which is twenty times as quick.
 func (t *traders) sync(turn int, at protocol.Time, draw basket, signed bool) []byte {
 	const stride = 104729
-	i := turn * stride % len(t.logs)
+	return t.syncOf(turn*stride%len(t.logs), at, draw, signed)
+}
+
+// syncOf is sync for the device with an index in logs.
+func (t *traders) syncOf(i int, at protocol.Time, draw basket, signed bool) []byte {
 	d, key := &t.logs[i], keys[i%len(keys)]
 	if d.Request == 0 {
 		d.Head = protocol.HashOf(fmt.Append(nil, i))
@@ -111,7 +115,7 @@ const syncsPerSecond = 100
 
 // A load is syncs that come on time, whether or not the earlier ones have been answered.
 type load struct {
-	mu    sync.Mutex
+	mu    sync.Mutex // It also guards the traders' logs while the load runs.
 	began time.Time
 	waits []time.Duration
 	bytes int
@@ -129,7 +133,9 @@ func (l *load) run(ctx context.Context, t *traders, draw basket, roster *protoco
 	transport := dial.New(dial.Options{})
 	for due := time.Now(); throttle.SleepUntil(ctx, due) == nil; due = due.Add(time.Second / syncsPerSecond) {
 		turn := t.take(1)
+		l.mu.Lock()
 		command := t.sync(turn, protocol.TimeOf(due), draw, true)
+		l.mu.Unlock()
 		go func() {
 			reply, err := transport.Submit(ctx, nodes[turn%len(nodes)], command, roster.Epoch())
 			waited := time.Since(due)

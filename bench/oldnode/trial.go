@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"log"
 	"math"
@@ -31,6 +32,10 @@ type trial struct {
 	node *local.Node
 	load load
 	dir  string
+
+	roster  *protocol.Roster
+	steward ed25519.PrivateKey
+	traders *traders
 }
 
 // try founds and starts a committee, measures its usual waits, has strike bring about a fault and end it, and measures the
@@ -43,6 +48,7 @@ func try(blocks uint64, roundTrip time.Duration, draw basket, strike func(*trial
 	began := time.Now()
 	c, roster, traders := found(filepath.Join(t.dir, "committee"), blocks)
 	defer c.Close()
+	t.roster, t.steward, t.traders = roster, c.Steward, traders
 	debug.FreeOSMemory()
 	others := c.Nodes[:len(c.Nodes)-1]
 	t.node, t.Blocks = c.Nodes[len(others)], roster.HandoversSince(0)[0].Outcome.Height
@@ -56,6 +62,10 @@ func try(blocks uint64, roundTrip time.Duration, draw basket, strike func(*trial
 	ctx, stop := context.WithTimeout(context.Background(), patience)
 	defer stop()
 	check(c.Start(ctx))
+	var recent recentDevice
+	if blocks > 0 {
+		recent = t.pickRecentDevice(ctx, *away)
+	}
 	go t.load.run(ctx, traders, draw, roster, roster.Committee().Nodes[:len(others)])
 	time.Sleep(5 * time.Second)
 	t.load.lap()
@@ -68,7 +78,12 @@ func try(blocks uint64, roundTrip time.Duration, draw basket, strike func(*trial
 	started := t.start()
 	t.Votes = t.await(started, "votes", isReady)
 	t.Meanwhile, _ = t.load.lap()
-	time.Sleep(lapLasts)
+	lapEnds := time.After(lapLasts)
+	if blocks > 0 {
+		t.Serves = t.awaitWholeSync(ctx, started, recent)
+		t.ServesAll = t.await(started, "has a grant's lifetime of history", api.Health.Serves)
+	}
+	<-lapEnds
 	t.Afterwards, _ = t.load.lap()
 	if then != nil && *whole {
 		then(t, started)
@@ -100,7 +115,7 @@ func restartFarAway() result {
 
 func (t *trial) becomeWholeAndRestore(started time.Time) {
 	t.Whole = t.await(started, "is whole", api.Health.IsWhole)
-	t.Indexed = t.await(started, "has its index", isIndexed)
+	t.Indexed = t.await(started, "has its index", api.Health.HasAllHistory)
 
 	backup := filepath.Join(t.dir, "backup")
 	operate("backup", "--dir", t.node.Dir, "--to", backup)
@@ -109,7 +124,7 @@ func (t *trial) becomeWholeAndRestore(started time.Time) {
 	operate("restore", "--from", backup, "--dir", t.node.Dir)
 	t.RestoreCopy, started = secondsSince(began), t.start()
 	t.RestoredVotes = t.await(started, "votes, once restored", isReady)
-	t.RestoredIndex = t.await(started, "has its index", isIndexed)
+	t.RestoredIndex = t.await(started, "has its index", api.Health.HasAllHistory)
 }
 
 func operate(args ...string) {
@@ -135,8 +150,6 @@ func (t *trial) start() time.Time {
 }
 
 func isReady(h api.Health) bool { return h.State == api.Ready }
-
-func isIndexed(h api.Health) bool { return isReady(h) && !h.Indexing }
 
 // await returns the seconds from a start until the node's health says something.
 func (t *trial) await(started time.Time, what string, holds func(api.Health) bool) float64 {

@@ -28,7 +28,8 @@ func TestNodesAreSpareOnlyIfAnyOfThemCouldStop(t *testing.T) {
 				n[i].State, n[i].Voting = api.NoQuorum, true
 			}
 		}, -1, ""},
-		"one builds its index": {func(n []nodeStatus) { n[0].Indexing = true }, 1, "a is building its index"},
+		"one builds its index":        {func(n []nodeStatus) { n[0].Indexing = true }, 1, "a is building its index"},
+		"one has only recent history": {func(n []nodeStatus) { n[0].Indexing, n[0].HasRecent = true, true }, 1, "It serves whole syncs"},
 		"one fetches a snapshot": {func(n []nodeStatus) {
 			n[0].State, n[0].Snapshot = api.CatchingUp, &api.Snapshot{Height: 7, Have: 20e6, Size: 90e6}
 		}, 1, "has 20 of 90 MB"},
@@ -182,4 +183,15 @@ func fiveReachEachOther(cuts []string, down uint) bool {
 		}
 	}
 	return false
+}
+
+func TestServingSyncsIsCountedApartFromHavingAllHistory(t *testing.T) {
+	s := committeeStatus{Nodes: []nodeStatus{
+		{Health: api.Health{State: api.Ready}},
+		{Health: api.Health{State: api.Ready, Indexing: true, HasRecent: true}},
+		{Health: api.Health{State: api.Ready, Indexing: true}},
+		{Health: api.Health{State: api.CatchingUp}},
+	}}
+	s.judgeRebuilds()
+	require.Equal(t, []int{2, 1}, []int{s.Serving, s.AllHistory})
 }

@@ -128,6 +128,8 @@ func runNode(dir, quirk string) error {
 		config.Parts.Intercept = askForNoBlocks
 	case eager, withoutHistory:
 		takeSnapshots(&config, quirk)
+	case deniesHistory:
+		denyHistory(&config)
 	case "never reindexes":
 		neverReindex(&config)
 	case "crashes on cue":

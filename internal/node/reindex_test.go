@@ -18,7 +18,9 @@ import (
 )
 
 // neverReindex stands for an archive of many years: building the index gets no further than saying that it begins.
+// Nor does the node get any excerpts, so it has only what follows its checkpoint.
 func neverReindex(config *node.Config) {
+	config.Parts.Intercept = askForNoExcerpt
 	config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 		if a.Key == slog.MessageKey && strings.HasPrefix(a.Value.String(), "indexing the archive") {
 			select {}
@@ -64,6 +66,9 @@ func TestLong_NodesThatLostTheirIndexTakeSyncsAndRefuseOnlyWhatNeedsIt(t *testin
 	for i := range c.Nodes { // The last has its index, but nobody to sign with it.
 		fixture.WantCode(t, read(i, protocol.Query{Kind: protocol.QueryStatement}), protocol.Unavailable)
 	}
+	sale, before := c.sell(c.enrol(), shop)
+	told := c.update(3, shop, protocol.Query{Spends: sale, Newest: true, Since: before, Limit: 10}) // They do sign for what they have.
+	require.Equal(t, []protocol.Fate{protocol.Credited}, told.Fates)
 	_, err := c.submit(0, fork)
 	fixture.WantCode(t, err, protocol.Unavailable) // An answer would say that it is no fork.
 

@@ -29,9 +29,13 @@ const (
 
 func takeSnapshots(config *node.Config, quirk string) {
 	config.Parts.EagerSnapshots = true
-	config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-		if isQuestion := len(message) == 16; isQuestion && topic == catchup.TopicHistory && quirk == withoutHistory && cue(config.Home.Dir) == "" {
+	config.Parts.Intercept = func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+		switch isQuestion := len(message) == 16; {
+		case !isQuestion || quirk != withoutHistory:
+		case topic == catchup.TopicHistory && slices.Contains([]string{"", recentOnly}, cue(config.Home.Dir)):
 			return make([]byte, 16), 0
+		case topic == catchup.TopicExcerptDigest && cue(config.Home.Dir) == "":
+			return askForNoExcerpt(to, topic, message)
 		}
 		return message, 0
 	}

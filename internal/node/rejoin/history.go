@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
-	"ferrowmere.coop/tallyline/protocol"
 )
 
 // historyWaits is how long history waits for a node that neither votes nor gets any nearer to it. Its committee may have stopped.
@@ -42,13 +40,7 @@ func (r *Rejoiner) awaitSpareLine(ctx context.Context, hasVoted func() bool) (pa
 
 // giveWay comes before each step of the work on history, and waits for a rush to end.
 func (r *Rejoiner) giveWay(ctx context.Context) {
-	rush := func() (lasts bool) {
-		r.Replica.Look(func(l *ledger.Ledger) {
-			lasts = l.RushLasts(max(protocol.Period(protocol.TimeOf(time.Now())-l.Time()), 0))
-		})
-		return lasts
-	}
-	for began := time.Now(); rush() && time.Since(began) < longestWayGiven && throttle.Sleep(ctx, retryEvery) == nil; {
+	for began := time.Now(); r.Rush() && time.Since(began) < longestWayGiven && throttle.Sleep(ctx, retryEvery) == nil; {
 	}
 }
 

@@ -50,6 +50,8 @@ type Rejoiner struct {
 	Contradicted func(protocol.Outcome) bool
 	// Pledged reports whether the node has signed the handover of a recovery, past which its archive must not grow.
 	Pledged func() bool
+	// Rush reports whether devices are syncing in great numbers, so that the work on history should give way.
+	Rush func() bool
 	// EagerSnapshots is node.Parts.EagerSnapshots.
 	EagerSnapshots bool
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
@@ -215,6 +216,14 @@ func (r *Replica) Look(read func(*ledger.Ledger)) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	read(r.ledger)
+}
+
+// Rush reports whether the ledger is in a rush that would last if a block were made now.
+func (r *Replica) Rush() (lasts bool) {
+	r.Look(func(l *ledger.Ledger) {
+		lasts = l.RushLasts(max(protocol.Period(protocol.TimeOf(time.Now())-l.Time()), 0))
+	})
+	return lasts
 }
 
 // Height is that of the last block applied.
