@@ -65,7 +65,7 @@ func (c *committee) sell(payer, shop *member) (_ []protocol.SpendID, before uint
 
 func TestLong_AnEmptiedNodeServesSyncsBeforeItHasItsArchiveThoughTwoNodesLie(t *testing.T) {
 	c := startCommittee(t, 7, map[int]string{0: eager, 1: deniesHistory, 2: deniesHistory, 3: eager, 4: eager, 5: eager, 6: eager})
-	payer, shop := c.enrol(), c.enrol()
+	payer, shop, stranger := c.enrol(), c.enrol(), c.enrol()
 	oldSale, longAgo := c.sell(payer, shop)
 	c.trade()
 	c.awaitHeight("more blocks than a node just fetches", 2*catchup.NewsEvery+1, func() uint64 { return c.health(0).Certified })
@@ -76,7 +76,6 @@ func TestLong_AnEmptiedNodeServesSyncsBeforeItHasItsArchiveThoughTwoNodesLie(t *
 		q.Account, q.Height = shop.Account, c.health(0).Certified
 		_, err := c.transport.Read(c.ctx, c.Roster.Charter.Nodes[0], c.query(0, c.Steward, q))
 		fixture.WantCode(t, err, protocol.Unavailable)
-		require.ErrorContains(t, err, "history that old")
 	}
 	tells := func(sale []protocol.SpendID, since uint64, lines int) {
 		u := c.update(0, shop, protocol.Query{Spends: sale, Newest: true, Since: since, Limit: 10})
@@ -88,9 +87,15 @@ func TestLong_AnEmptiedNodeServesSyncsBeforeItHasItsArchiveThoughTwoNodesLie(t *
 	newSale, lately := c.sell(payer, shop)
 	tells(newSale, lately, 1)
 	refuses(protocol.Query{Kind: protocol.QueryUpdate, Spends: oldSale})
+	refuses(protocol.Query{Kind: protocol.QueryUpdate, Spends: oldSale, Alone: true})
 	refuses(protocol.Query{Kind: protocol.QueryUpdate, Newest: true, Since: longAgo, Limit: 10})
 	refuses(protocol.Query{Kind: protocol.QueryStatement})
 	require.False(t, c.servesSyncs(0))
+	// A stranger is answered alike about an old spend and one that is yet to be made, or it could find out how long the payer's log was.
+	for _, seq := range []uint64{oldSale[0].Seq, 99} {
+		q := protocol.Query{Spends: []protocol.SpendID{{Device: payer.Device, Seq: seq}}}
+		require.Equal(t, []protocol.Fate{protocol.Unconfirmed}, c.update(0, stranger, q).Fates)
+	}
 	through := client.New(c.Roster, shop.trace.Tap(c.Roster, c.transport), client.Options{First: c.Roster.Charter.Nodes[0], Patience: time.Hour})
 	require.Len(t, fixture.Must(through.Exchange(c.ctx, shop.device, client.Plan{ReceiptsOnly: true, Lines: 10})).News, 2)
 

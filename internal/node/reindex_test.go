@@ -66,6 +66,11 @@ func TestLong_NodesThatLostTheirIndexTakeSyncsAndRefuseOnlyWhatNeedsIt(t *testin
 	for i := range c.Nodes { // The last has its index, but nobody to sign with it.
 		fixture.WantCode(t, read(i, protocol.Query{Kind: protocol.QueryStatement}), protocol.Unavailable)
 	}
+	old := []protocol.SpendID{{Device: cheat.Device, Seq: 1}}
+	for i := range c.Nodes { // Those without the spend would all guess alike that it paid somebody else.
+		_, err := c.transport.Read(c.ctx, c.Roster.Charter.Nodes[i], c.query(i, shop.Key, protocol.Query{Kind: protocol.QueryUpdate, Account: shop.Account, Spends: old}))
+		fixture.WantCode(t, err, protocol.Unavailable)
+	}
 	sale, before := c.sell(c.enrol(), shop)
 	told := c.update(3, shop, protocol.Query{Spends: sale, Newest: true, Since: before, Limit: 10}) // They do sign for what they have.
 	require.Equal(t, []protocol.Fate{protocol.Credited}, told.Fates)

@@ -20,7 +20,10 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-var benchBlocks = flag.Uint64("blocks", 1_000_000, "how many one-sync blocks to store; a year has 160 million")
+var (
+	benchBlocks  = flag.Uint64("blocks", 1_000_000, "how many blocks to store; a year has 160 million")
+	benchMembers = flag.Int("members", 300_000, "members, with three devices each; a block has one sync for each 300,000")
+)
 
 // BenchmarkEveryday shows how a store's disk and memory grow, at a far quicker pace than a committee
 // could. Its syncs are of the real size but not signed, and its checkpoints are empty.
@@ -30,7 +33,7 @@ func BenchmarkEveryday(b *testing.B) {
 	options := Options{Log: slog.New(slog.DiscardHandler)}
 	store, err := Open(dir, options)
 	require.NoError(b, err)
-	tips := make([]uint64, 900_001)
+	tips := make([]uint64, 3**benchMembers+1)
 	for height := uint64(1); height <= *benchBlocks; height++ {
 		block, postings := everydayBlock(height, rng, tips)
 		require.NoError(b, store.Append(block, postings))
@@ -51,9 +54,16 @@ func BenchmarkEveryday(b *testing.B) {
 	require.NoError(b, store.Close())
 }
 
-func everydayBlock(height uint64, rng *rand.Rand, tips []uint64) (*protocol.Block, []protocol.Posting) {
-	const accounts = 300_000
-	device, now := 1+rng.IntN(len(tips)-1), fixture.Founded+protocol.Time(200*height)
+func everydayBlock(height uint64, rng *rand.Rand, tips []uint64) (block *protocol.Block, postings []protocol.Posting) {
+	block = &protocol.Block{Height: height, Time: fixture.Founded + protocol.Time(200*height), Results: protocol.Hash{1}}
+	for range max(*benchMembers/300_000, 1) {
+		postings = append(postings, addEverydaySync(block, rng, tips))
+	}
+	return block, postings
+}
+
+func addEverydaySync(block *protocol.Block, rng *rand.Rand, tips []uint64) protocol.Posting {
+	accounts, device, now := float64(*benchMembers), 1+rng.IntN(len(tips)-1), block.Time
 	entries := make([]protocol.Entry, 1+rng.IntN(2))
 	for i := range entries {
 		entries[i] = protocol.Entry{
@@ -68,8 +78,10 @@ func everydayBlock(height uint64, rng *rand.Rand, tips []uint64) (*protocol.Bloc
 	run := protocol.NewSegment(protocol.DeviceID(device), tips[device]+1, protocol.Hash{}, entries)
 	tips[device] = run.Last()
 	command := protocol.Command{Sync: &protocol.Sync{Segment: run, Request: protocol.Request{Number: run.First}}}.Encode(protocol.Hash{})
-	return &protocol.Block{Height: height, Time: now, Results: protocol.Hash{1}, Commands: [][]byte{command}},
-		[]protocol.Posting{{Height: height, Time: now, Account: protocol.AccountID(device+2) / 3, Run: run, Accounts: accounts + 1}}
+	block.Commands = append(block.Commands, command)
+	return protocol.Posting{
+		Height: block.Height, Time: now, Account: protocol.AccountID(device+2) / 3, Run: run, Command: len(block.Commands) - 1, Accounts: protocol.AccountID(accounts) + 1,
+	}
 }
 
 func sizeOf(b *testing.B, dir, part string) (size float64) {

@@ -231,6 +231,10 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(self), Signature: found.message.Sign(s.Home.Key)}}
 	if q.Alone {
 		return votes, nil
+	} else if found.guessed { // This node's own signature counts for nothing until an honest peer has signed.
+		if f++; f >= len(committee.Nodes) {
+			return nil, errUnsigned
+		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	c := &gathering{
@@ -262,6 +266,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 			return nil, ctx.Err()
 		}
 	}
+	votes = votes[:committee.F()+1]
 	slices.SortFunc(votes, func(a, b protocol.Vote) int { return a.Node - b.Node })
 	return votes, nil
 }
@@ -338,7 +343,7 @@ func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query
 		return nil
 	}
 	_ = s.Gate.LookUp(ctx, reader, q.Key, []any{from}, func() { // if the peer has gone, it needs no signature
-		if found, err := s.lookUp(ctx, q, height, false); err == nil {
+		if found, err := s.lookUp(ctx, q, height, false); err == nil && !found.guessed {
 			signature = new(found.message.Sign(s.Home.Key))[:]
 		}
 	})

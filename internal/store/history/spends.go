@@ -36,12 +36,14 @@ func upTo(wants []want, number uint64) (these, rest []want) {
 // A telling is the work on one query's spends.
 type telling struct {
 	*reader
-	q     *protocol.Query
-	views []protocol.SpendView
-	told  []protocol.Line // which the views point into
+	q      *protocol.Query
+	views  []protocol.SpendView
+	told   []protocol.Line // which the views point into
+	missed bool            // some spend is in no run that the index has
 }
 
-// Tell fills in the Line and Bounced of those of q's spends that the ledger has found confirmed.
+// Tell fills in the Line and Bounced of those of q's spends that the ledger has found confirmed. If it fails with ErrLacking,
+// it has still filled in all that the index has.
 //
 // Only a confirmed spend takes time to look up. So each is looked up once, or a stranger could name it thousands of times, and time the answer.
 func (x *Index) Tell(ctx context.Context, q *protocol.Query, views []protocol.SpendView) error {
@@ -55,10 +57,10 @@ func (x *Index) TellIn(ctx context.Context, q *protocol.Query, views []protocol.
 		r.room = room
 		t := &telling{reader: r, q: q, views: views, told: room.told}
 		t.listSearches()
-		if own, sales := t.findRuns(); t.err == nil {
-			t.tellSales(ctx, sales)
-			t.tellOwn(ctx, own)
-		}
+		own, sales := t.findRuns()
+		t.tellSales(ctx, sales)
+		t.tellOwn(ctx, own)
+		t.need(!t.missed || t.isWhole())
 	})
 	return cmp.Or(err, ctx.Err())
 }
@@ -121,7 +123,7 @@ func (t *telling) findRuns() (own, sales []want) {
 				s.head = t.head(s.number)
 			}
 		}
-		t.need(s.head.has(s.SpendID) || s.Seq == 0 || t.isWhole()) // Entry 0 counts as confirmed, and is in no run.
+		t.missed = t.missed || !s.head.has(s.SpendID) && s.Seq > 0 // Entry 0 counts as confirmed, and is in no run.
 		if !s.head.has(s.SpendID) || s.head.height > t.q.Height {
 			continue
 		}
