@@ -112,6 +112,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Walks and memory](walks.md) | A query that walks all accounts lets blocks in as it goes, and needs no copy. |
 | [Mirrors](mirrors.md) | A mirror fetches as a node does, but is no peer. The nodes measure its lag, and fetch from it only while frozen. |
 | [Snapshots](snapshots.md) | f+1 nodes sign a checkpoint. A node votes from it and fetches its history later, and only whole archives offer one. |
+| [Recent history](recent-history.md) | A rebuilt node serves syncs from a second index, which grows backward on the word of f+1 peers and is thrown away at the end. |
 | [What a block keeps](what-a-block-keeps.md) | A block keeps only the commands that changed something, so replays cost no disk. |
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |

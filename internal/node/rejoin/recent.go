@@ -1,7 +1,6 @@
 package rejoin
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -39,8 +38,9 @@ func (r *Rejoiner) FetchRecentHistory(ctx context.Context, hasVoted func() bool)
 		}
 		postings, err := r.fetchExcerpt(ctx, pace)
 		if err != nil {
-			r.excerpting.Store(false)
-			r.Waiting.Do(func() { r.Log.Warn("cannot fetch more recent history yet", "reason", err) })
+			if r.excerpting.Swap(false) && ctx.Err() == nil {
+				r.Log.Warn("cannot fetch more recent history yet", "reason", err)
+			}
 			pause = min(max(2*pause, retryEvery), excerptPause)
 		} else if err := s.Prepend(postings); err != nil {
 			return err
@@ -59,6 +59,5 @@ func (r *Rejoiner) fetchExcerpt(ctx context.Context, pace int64) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	postings, err := r.Peers.Excerpt(ctx, roster.Committee(), catchup.Point{Height: height, Outcome: outcome}, upTo, pace)
-	return postings, cmp.Or(ctx.Err(), err)
+	return r.Peers.Excerpt(ctx, roster.Committee(), catchup.Point{Height: height, Outcome: outcome}, upTo, pace)
 }
