@@ -89,11 +89,11 @@ func (s *Service) SpreadNews(ctx context.Context) error {
 	}
 	watchers := s.Gate.Watchers
 	for range throttle.Every(ctx, newsEvery) {
-		if _, err := s.Serving(); err != nil || s.Replica.Store.Reindexing() {
+		if _, err := s.Serving(); err != nil {
 			watchers.SendAway()
 			continue
 		}
-		index := s.Replica.Store.History
+		index := s.Replica.Store.Index()
 		if from, to = to, index.Mark(); s.Replica.Await(ctx, s.Replica.Certified, to.Height()) != nil || watchers.Seated() == 0 {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
@@ -217,6 +218,14 @@ func (r *Replica) Look(read func(*ledger.Ledger)) {
 	read(r.ledger)
 }
 
+// Rush reports whether the ledger is in a rush that would last if a block were made now.
+func (r *Replica) Rush() (lasts bool) {
+	r.Look(func(l *ledger.Ledger) {
+		lasts = l.RushLasts(max(protocol.Period(protocol.TimeOf(time.Now())-l.Time()), 0))
+	})
+	return lasts
+}
+
 // Height is that of the last block applied.
 func (r *Replica) Height() uint64 { return r.Tip().Height }
 
@@ -239,10 +248,7 @@ func (r *Replica) Await(ctx context.Context, height func() uint64, target uint64
 
 // Archived returns the command that brought an entry by a height, or nil if none had.
 func (r *Replica) Archived(ctx context.Context, verifier protocol.Verifier, height uint64, entry protocol.SpendID) (*protocol.Verified, error) {
-	if r.Store.Reindexing() {
-		return nil, store.ErrReindexing
-	}
-	run, err := r.Store.History.Run(ctx, height, entry)
+	run, err := r.Store.Index().Run(ctx, height, entry)
 	if err != nil || run == nil {
 		return nil, err
 	}

@@ -36,12 +36,14 @@ func upTo(wants []want, number uint64) (these, rest []want) {
 // A telling is the work on one query's spends.
 type telling struct {
 	*reader
-	q     *protocol.Query
-	views []protocol.SpendView
-	told  []protocol.Line // which the views point into
+	q      *protocol.Query
+	views  []protocol.SpendView
+	told   []protocol.Line // which the views point into
+	missed bool            // some spend is in no run that the index has
 }
 
-// Tell fills in the Line and Bounced of those of q's spends that the ledger has found confirmed.
+// Tell fills in the Line and Bounced of those of q's spends that the ledger has found confirmed. If it fails with ErrLacking,
+// it has still filled in all that the index has.
 //
 // Only a confirmed spend takes time to look up. So each is looked up once, or a stranger could name it thousands of times, and time the answer.
 func (x *Index) Tell(ctx context.Context, q *protocol.Query, views []protocol.SpendView) error {
@@ -58,6 +60,7 @@ func (x *Index) TellIn(ctx context.Context, q *protocol.Query, views []protocol.
 		own, sales := t.findRuns()
 		t.tellSales(ctx, sales)
 		t.tellOwn(ctx, own)
+		t.need(!t.missed || t.isWhole())
 	})
 	return cmp.Or(err, ctx.Err())
 }
@@ -120,7 +123,8 @@ func (t *telling) findRuns() (own, sales []want) {
 				s.head = t.head(s.number)
 			}
 		}
-		if !s.head.has(s.SpendID) || s.head.height > t.q.Height { // Entry 0 counts as confirmed, and is in no run.
+		t.missed = t.missed || !s.head.has(s.SpendID) && s.Seq > 0 // Entry 0 counts as confirmed, and is in no run.
+		if !s.head.has(s.SpendID) || s.head.height > t.q.Height {
 			continue
 		}
 		if w := want(positionOf(s.number, s.Seq-s.head.first+1))<<searchBits | want(i); s.head.account == t.q.Account {
@@ -231,6 +235,7 @@ func (x *Index) Run(ctx context.Context, height uint64, id protocol.SpendID) (ru
 				p.Run.Data, run = nil, &p
 			}
 		}
+		r.need(run != nil || r.isWhole())
 	})
 	return run, err
 }
