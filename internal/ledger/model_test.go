@@ -194,12 +194,16 @@ func (m *model) deliveries(s scene, i int) {
 		m.reach(next, step{s, event, i})
 		m.require(next, blocked, code == p.Held || next.phones[i].status.Remaining >= s.phones[i].status.Remaining)
 	}
-	var arriving []*p.Verified
-	for _, v := range s.phones[i].sent {
-		arriving = append(arriving, m.formsOf(v)...)
+	var answers []answer // Most forms of a command get the same one.
+	for _, sent := range s.phones[i].sent {
+		for _, v := range m.formsOf(sent) {
+			if a := m.deliver(s.snapshot, v); !slices.Contains(answers, a) {
+				answers = append(answers, a)
+			}
+		}
 	}
-	for _, v := range arriving {
-		next, a := s, m.deliver(s.snapshot, v)
+	for _, a := range answers {
+		next := s
 		next.snapshot = a.snapshot
 		m.reach(next, step{s, "has a command arrive, and no reply", i})
 		if a.standing != nil {
