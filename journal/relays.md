@@ -39,7 +39,7 @@ The first test of this missed it, because its syncs stated an allowance of 0. We
 **The name.** A cut sync is known by its key and signature, so anybody who has seen it can make other bytes with its name. Those never verify, and only a verified command gets a result or a pending request.
 A node reuses its own verification only for the very same bytes. A stranger who sends the name while the sync is pending is given the device's confirmation, as is one who replays the sync.
 
-The random test compares every shortened command with its whole form on copies of the ledger, and the model delivers each command cut at every entry.
+The random test compares every shortened command with its whole form on copies of the ledger, and the model delivers each command cut at every entry. In the two of its five searches that we compared, it reached just as many states as without cuts.
 
 ## Going back to before version 4
 
