@@ -128,14 +128,17 @@ func (o *outage) settle() (r Exchanged, returns int) {
 	return r, returns
 }
 
-// expectNoReceiptCountedTwice checks that the balance which the shop shows counts none of the receipts that it shows as arriving.
-func (o *outage) expectNoReceiptCountedTwice(earned protocol.Amount) {
-	o.t.Helper()
-	shown := fixture.Must(device.FromTable(o.shop.Device, func(t *sales.Table) protocol.Amount { return t.LastHeard().Balance }))
+// arriving is the sum of the receipts that the shop shows as on their way.
+func (o *outage) arriving() (sum protocol.Amount) {
 	for _, m := range fixture.Must(o.shop.Unsettled()) {
-		shown += m.Entry.Amount
+		sum += m.Entry.Amount
 	}
-	require.LessOrEqual(o.t, shown, earned)
+	return sum
+}
+
+// shown is that and the shop's balance together.
+func (o *outage) shown() protocol.Amount {
+	return fixture.Must(o.shop.LastHeard()).Balance + o.arriving()
 }
 
 func TestInARushAPayeeSettlesInOneVisitIfTheNodeHasRoom(t *testing.T) {
@@ -324,23 +327,31 @@ func TestABalanceFromARefillAfterTheReadCountsNoReceiptThatStillWaits(t *testing
 		}
 		r := o.visit(first.Appointment)
 		require.Equal(t, []any{protocol.Amount(507), 1}, []any{r.Account.Balance, len(r.Paid)})
-		o.expectNoReceiptCountedTwice(510)
+		require.EqualValues(t, 510, o.shown())
 	})
 }
 
-// Other payees hand in all the payers' logs before one of the shop's requests, and the room or the signal ends before another.
+// A slowLine has steps so short that a round of hand-ins cannot ask about all of a busy shop's receipts.
+type slowLine struct{ *outage }
+
+func (slowLine) Connect(context.Context, protocol.Node) (time.Duration, error) {
+	return time.Second, nil
+}
+
+// Others hand in all but one of the payers' logs before one of the shop's requests, and the room or the signal ends before another.
 func TestWheneverAVisitEndsItsBalanceCountsNoReceiptThatIsShownAsArriving(t *testing.T) {
-	const requests, sales = 6, 150
+	const requests, sales = 4, 400
 	for name, end := range map[string]manner{"the room": full, "the signal": silent} {
 		for i := range requests * requests {
-			othersAt, endsAt := 1+i/requests, 1+i%requests
+			othersAt, endsAt := 2+i/requests, 2+i%requests
 			t.Run(fmt.Sprint(name, " ends at ", endsAt, " and others come at ", othersAt), func(t *testing.T) {
+				t.Parallel()
 				simulate(t, func(t *testing.T, n *network) {
 					o := newOutage(n, false)
 					payers := []member{o.payer, o.gone}
-					for range 10 {
+					for range 20 {
 						payer := n.newMember(100)
-						for range sales / 10 {
+						for range sales / 20 {
 							fixture.Must(o.shop.Receive(payer.pay(o.shop, 1)))
 						}
 						payers = append(payers, payer)
@@ -349,7 +360,7 @@ func TestWheneverAVisitEndsItsBalanceCountsNoReceiptThatIsShownAsArriving(t *tes
 					n.set(manner{room: &Room{Take: 4}}, all...)
 					o.before = func(request) {
 						if len(o.sent) == othersAt {
-							for _, payer := range payers[:len(payers)-1] {
+							for _, payer := range payers[1:] {
 								n.Confirm(fixture.Must(payer.Report()).Command)
 							}
 						}
@@ -357,14 +368,12 @@ func TestWheneverAVisitEndsItsBalanceCountsNoReceiptThatIsShownAsArriving(t *tes
 							n.set(end, all...)
 						}
 					}
-					r, _ := o.client().Exchange(n.soon(), o.shop.Device, Plan{Lines: 5})
-					o.expectNoReceiptCountedTwice(sales + 10)
-					if r.Account != nil {
-						arriving := protocol.Amount(0)
-						for _, m := range fixture.Must(o.shop.Unsettled()) {
-							arriving += m.Entry.Amount
-						}
-						require.LessOrEqual(t, r.Account.Balance+arriving, protocol.Amount(sales+10))
+					r, err := New(n.Founding, slowLine{o}, Options{Random: n.random}).Exchange(n.soon(), o.shop.Device, Plan{Lines: 5})
+					if shown := o.shown(); err == nil {
+						require.EqualValues(t, sales+10, shown)
+						require.EqualValues(t, sales+10, r.Account.Balance+o.arriving())
+					} else {
+						require.LessOrEqual(t, shown, protocol.Amount(sales+10))
 					}
 				})
 			})
@@ -400,7 +409,7 @@ func TestASyncThatLosesSignalBeforeItsNewsDoesNotSayThatThereIsNone(t *testing.T
 		fixture.WantCode(t, err, protocol.Unavailable)
 		require.Equal(t, []any{true, true}, []any{r.Refilled, r.Account == nil})
 		require.NotZero(t, fixture.Must(device.FromTable(o.shop.Device, func(t *sales.Table) protocol.Time { return t.Behind })))
-		o.expectNoReceiptCountedTwice(10)
+		require.EqualValues(t, 10, o.shown())
 		n.set(manner{}, all...)
 		require.Len(t, o.visit(nil).News, 2)
 	})
