@@ -3,7 +3,7 @@
 [One visit](one-visit.md) deleted the waiting, and about 70 tests stated some part of it. A reader who had not written the new code went through each of them.
 A test was deleted only if it stated nothing but the old mechanism. One that guarded a promise has a successor. The table includes those that cc0e9aaa itself removed.
 
-The tests pin only these bounds: a device stays away for at least 1 s, and after quick visits for at most 8, 16 and 32 s, and then `LongestRushWait`. The node's constants are free to move.
+The tests pin only these bounds: a device stays away for at least 1 s, and after quick visits for at most 8, 16 and 32 s. The node's constants are free to move.
 
 ## What the new tests found
 
@@ -16,7 +16,7 @@ A liar that took four hand-ins at a time, and answered just within the device's 
 | Leave a node that has taken 16 s in all over hand-ins | Chosen. The worst case fell from 564 s to 39 s. It costs a long hand-in one connection for every 16 s. |
 
 **[Bug 3481](bugs/3481-a-liar-earned-a-longer-wait-by-being-slow.md).** The longest time away was then made to grow with the length of the visit, which a liar can draw out. Two held a shop up for 144 s.
-For a device's first f returns, the visit and the wait now last 48 s together.
+Now only a slow refill counts.
 
 **The test of bug 1500 now passes.** With two nodes silent and 100 s of work for the other five, the last payee reads after 100 s, and the limit is 120. The crowd, the nodes and the limit are as they were, but the payees now keep appointments. It is a model of the door, and not a run of the federation.
 

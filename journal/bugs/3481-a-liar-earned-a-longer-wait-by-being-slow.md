@@ -8,8 +8,9 @@ Found by: a model that had not written the code, by a test.
 
 **Cause.** A device stays away for longer after a slow visit, which it takes for a sign of a crowd. A liar can make a visit slow by itself, so each cost the visit and then the longest wait.
 
-**Fix.** The first f nodes that put a device off may all be liars. So each of those visits and the wait after it last no longer than `LongestRushWait` together, though the device always waits a second or two.
+**Fix.** Only a slow refill lengthens the time away. A device asks other nodes for that within a second or so, so a liar cannot draw it out.
+We also tried letting each of the first f visits and its wait last 48 s together. That passed the test too, but the other rule needs no second bound.
 
 **Test.** `TestTwoLiarsWhoDrawAVisitOutBeforeTheyPutAShopOffHoldItUpFor110SecondsAtMost`, in `client`.
 
-**Cost.** In a true crowd, a device's first two returns may come sooner, by up to the length of its visit.
+**Cost.** In a true crowd, a device's second return may come after 16 s, though its node asked for 30.
