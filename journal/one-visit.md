@@ -1,6 +1,6 @@
 # One visit settles everything
 
-This page is about a design that is built and measured, but has not landed. The code is in the patches beside it.
+Design A has landed. This page tells how it was chosen, and then [what changed as it landed](#landing-it). [Relays](relays.md) and [its tests](one-visit-tests.md) have pages of their own.
 
 ## The problem
 
@@ -58,11 +58,11 @@ No variant matched the old wait. The prototype ignored cheats and versions, coul
 
 ## The two designs
 
-Both patches are against c8ba54a9, which is 00f66016 with `settled_ms` and the first rules of version 4. Apply one or the other. Each adds `bench/settling.sh`, which makes the runs below.
+Both were built on c8ba54a9, which is 00f66016 with `settled_ms` and the first rules of version 4. `bench/settling.sh` makes the runs below. A's patch is in the history, at c4293c5a.
 
 | Patch | |
 |---|---|
-| [`one-visit-a.patch`](one-visit-a.patch) | Design A: payees hand in at once, and each entry is ordered once. |
+| `one-visit-a.patch` | Design A: payees hand in at once, and each entry is ordered once. |
 | [`one-visit-b.patch`](one-visit-b.patch) | Design B: payees hand in nothing during a rush, and come back at a given time. |
 | [`one-visit-switches.patch`](one-visit-switches.patch) | On top of A: the switches and the trace that we measured with. It is not for landing. |
 
@@ -171,43 +171,53 @@ All four have packed tails. We did not measure those, or the links' widening, by
 - **More is not faster.** Allowing hand-ins 200 ms and the widest links made refills three times slower, and saved 5 s of settling.
 - **We guessed that a wait which grows with the shortage would need no forecast.** It serves A's burst, where the shortage fades. After a rush that ends at once it overshoots by up to a minute, as B's burst shows.
 
-## Recommendation
+## What we concluded from those runs
 
 **Land A, but not yet as it stands.** In the burst it settles the usual device in 0.7 s and not 37, and the last receipt in 0.6 s and not 27, for the same CPU. B settles later than today in both the burst and the federation, and costs a node a quarter to a third more, since its payees poll where today's sit still.
 
 A costs refills 200 ms at p99 while the payees bring the logs, which is just over the target of 600. Its disk is 1.2 times today's, which is the target. Its CPU is within today's range, and misses 0.7. With two faults it misses the wait, the connections and, narrowly, the last receipt. In the federation it is no better than today at the tail, and a busy shop's slowest refills are worse. It must not land while they are.
 Nothing was run at the whole size.
 
-## What remains, to land A
+## Landing it
 
-**To build**
+The work on thin lines had landed meanwhile, so a sync already carried its first question. These things changed from the patch.
 
-1. **Mend the two results that are no better than today's:** the federation's tail, and the tills' slowest refills. For the first, run without the liar, and if it is the cause, have a device that is told a long time ask a second node at once, or have the co-signers bound the time. Then run both workloads three times, and the whole of `reconnect.json`.
-2. **Put the room in a frame of the reply,** and the visit in the first request, beside the sync and its question. In the patch they ride on the query and the answer, and only under version 4. Under version 3 a device therefore behaves as in B, with a blind timer, and such a ledger would be worse off than today.
-3. **Small receipts are 72 bytes longer,** so `TestAReceiptWithTenEarlierEntriesFitsIn1200Bytes` fails at 1,209. Either seal the signature only with longer tails, or order a short hand-in with its tail key, under the rule that a false key does nothing. The second would also spare six nodes the unsealing of old receipts.
-4. **Check a rollback to before version 4.** A new tail is rubbish under earlier rules, and must not then bar its payer.
-5. **Have the lab lie in the new ways:** cutting syncs short, forging relays, and denying room quickly. Its slow liar denies room, but only slowly. Teach the simulation, the ledger's random test and `checks/protocol` the two new commands.
-6. **Bound what two liars can do in turn.** A device shuns only the last node that put it off. Then rewrite the 110 s in SECURITY.md.
-7. **Run a device of each earlier release** against the new nodes, and the links on thin lines. Neither was done.
-8. **Find a node's CPU.** Ordering each entry once only keeps it where it was. The target of 0.7 needs cheaper reads.
-
-**Tests that fail with patch A.** We ran the short tests of the packages that it touches, but no long or browser tests.
-
-| Test | Why |
+| Change | Why |
 |---|---|
-| The receipt's size, in `device` | See above. It is a real loss. |
-| Eight in `client`: three in `appointment_test.go`, three in `rush_test.go`, and one each in `crowd_test.go` and `meanwhile_test.go` | They state the old timers, or that a rush leaves out news and the second refill. Each needs a decision, and not just new numbers. Patch B has the same client. |
-| `TestAnOutsiderAuditsWithOnlyTheCharter` | It doctors only blocks with a sealed tail, and its receipts are now relayed. It needs an old receipt, and a forged relay. |
-| The frozen story and constants, one planted bug, and a link in docs/protocol.md | They lack the new commands, or name code that has moved. |
+| The room is a frame of the reply. | It then works under every version of the rules, and earlier devices skip it. The query's format is as it was. |
+| A returning device has no mark, and no longer line. | That needed a field in the request. Most returning devices find that others have brought their payers' logs. |
+| Hand-ins do not count towards a rush. | One member could then have kept a rush up. A device heeds the room without a rush once f+1 nodes have had none. |
+| Every sync reads. | Nearly every device holds receipts after an outage, so skipping the read saved little, and took five rules. |
+| Nothing forces a hand-in after an hour. | That guarded against a false rush, in which honest nodes now have room. |
+| A wait for anything but news is told to read. | An earlier device then asks again every 7 to 15 s. Told that there is no seat, it would have gone round all the nodes. |
+| A round's size follows the line, and gives way to a refill. | The busy shop's slowest refill, 80 s with the patch, is 1.7 s. |
 
-The patch deletes the client's tests of the lobby, and adds tests of the room, of relays and cuts, and of a lying node's room. It changes no document.
+### How long to stay away
 
-**To delete.** The patch removes `client/waiting.go` and the client's turns. The node's side is still there, for devices of earlier releases:
+The patch's federation had a last receipt of 59 s, and we suspected the liar, whose hour a device cut to 60 s. These are runs of a tenth of the federation at its true rate, with one node dead and one slow liar, on the idle machine with seed 5200101.
 
-- In `internal/node/admission`: `forecast.go`, `turns.go`, and all of `lobby.go` but the seats of shops that wait for news.
-- `internal/node/query/notices.go` and `protocol/notice.go`. The notice that nodes are laden still holds back a device's copies, so measure without it first.
-- `UntilTurn`, `UntilCalm`, `UntilIdle`, the counts and the advice, in `client/transport.go`, `client/wire/wait.go`, `query/wait.go` and `internal/api`. Answer an old device's wait with `NoSeat` and the room's time, so that it falls back on its timer.
-- The lab's kept line for a device that waits, and the lobby in the manual and the protocol.
+| The longest time away | Wait; informed, p99, s | Settled, p99, s | Last receipt, s | Connections | A node's CPU, s |
+|---|---|---|---|---|---|
+| c4293c5a, with the lobby | 6.9; 9.3 | 75 | 53 | 2.92 | 125 |
+| 8 s, and then 16 and 32. Nodes say 5 to 30 s. | 11.9; 17.4 | 55 | 41 | 4.80 | 114 |
+| 6 s, doubling, and 12 times the visit's length, up to 48 s. A crowded node says 15 to 45 s. | 7.6; 9.1 | 50 | 48 | 3.49 | 110 |
+| The same, again | 7.8; 9.7 | 51 | 53 | 3.48 | 107 |
+| The same, again | 6.6; 8.0 | 49 | 50 | 3.36 | 106 |
 
-Keep `internal/ledger/rush.go`. Old blocks need it to replay, and it is what stops a liar from putting payees off on a quiet day.
-So far patch A adds 280 more lines of product code than it removes, and these deletions should take out about 700.
+**Short times were wrong.** The first wave's payees came back into the second wave, whose wait rose from 6.5 to 12.5 s. A return costs a handshake, which is a quarter of a node's time here, and two fifths of the lab's.
+So a crowded node must be able to send a device away for long, and a liar must not. The device tells them apart by how long it has waited itself.
+
+We first counted the whole visit. But a returning device is patient, so the liar answered slowly and earned the full 48 s ([bug 3481](bugs/3481-a-liar-earned-a-longer-wait-by-being-slow.md)). Only the refill counts now, since a device hedges that.
+
+### Doing without notices
+
+Signed notices told a device that the nodes were laden, and it then waited 800 ms longer before it sent a copy. Without them, a sync that may be one of a crowd sends copies one at a time.
+[`one-visit-patience.patch`](one-visit-patience.patch) gives every such sync those 800 ms, which is the most that notices could gain. It can also leave the news out of every sync in a rush. The load is the same as above.
+
+| | Wait; informed, p99, s | Connections | A node's CPU, s |
+|---|---|---|---|
+| Neither, as in the three runs above | 6.6 to 7.8; 8.0 to 9.7 | 3.36 to 3.49 | 106 to 110 |
+| More patience, twice | 7.3 and 6.6; 10.1 and 8.9 | 2.89 and 2.87 | 108 and 107 |
+| More patience, and no news | 6.7; 7.7 | 2.85 | 102 |
+
+Patience saves half a connection for each device, and no time that these runs can show. With no proof behind it, it would let a slow liar add 800 ms to a seventh of all refills. So neither landed.
