@@ -17,6 +17,7 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -62,6 +63,7 @@ type homecoming struct {
 	work   time.Duration // how long the nodes that answer need for them, if they waste no time
 	queue  time.Duration // how long a node takes over a full queue
 	silent int           // nodes
+	crowd  uint64        // which of many, whose devices choose differently
 }
 
 // play returns how long the last payee took to learn that it was paid. Each is a copy of one shop.
@@ -87,7 +89,7 @@ func (h homecoming) play(t *testing.T, n *network) time.Duration {
 	time.Sleep(LongestRushWait)
 	began, took := time.Now(), make([]time.Duration, int(h.work/returnCost)*(len(nodes)-h.silent))
 	for i := range took {
-		c := New(n.Founding, &returning{network: n, nodes: nodes}, Options{Handshake: 150 * ms, Random: rand.New(rand.NewPCG(1, uint64(i))).Int64N})
+		c := New(n.Founding, &returning{network: n, nodes: nodes}, Options{Handshake: 150 * ms, Random: rand.New(rand.NewPCG(1+h.crowd, uint64(i))).Int64N})
 		shop := o.shop.backup()
 		payees.Go(func() {
 			time.Sleep(20 * time.Second * time.Duration(i) / time.Duration(len(took)))
@@ -111,12 +113,18 @@ func TestPayeesWhoJamTheDoorsOnTheirReturnAllReadWithinTwoMinutes(t *testing.T) 
 	}
 }
 
+// One payee's bad luck decides the last time, so one crowd shows little.
 func TestPayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		if last := (homecoming{work: 100 * time.Second, queue: 30 * time.Second, silent: 2}).play(t, n); last > 2*time.Minute {
-			t.Errorf("the last payee read after %v", last)
-		}
-	})
+	if knownbug.Shown(t, 1500, "the last payee read after") {
+		return
+	}
+	for crowd := uint64(0); crowd < 12 && !t.Failed(); crowd++ {
+		simulate(t, func(t *testing.T, n *network) {
+			if last := (homecoming{work: 100 * time.Second, queue: 30 * time.Second, silent: 2, crowd: crowd}).play(t, n); last > 2*time.Minute {
+				t.Errorf("the last payee read after %v", last)
+			}
+		})
+	}
 }
 
 // A shadow is an outage in which the shop has no signal for a while. Its calls then fail after some time.

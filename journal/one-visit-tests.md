@@ -18,7 +18,8 @@ A liar that took four hand-ins at a time, and answered just within the device's 
 **[Bug 3481](bugs/3481-a-liar-earned-a-longer-wait-by-being-slow.md).** The longest time away was then made to grow with the length of the visit, which a liar can draw out. Two held a shop up for 144 s.
 Now only a slow refill counts.
 
-**The test of bug 1500 now passes.** With two nodes silent and 100 s of work for the other five, the last payee reads after 100 s, and the limit is 120. The crowd, the nodes and the limit are as they were, but the payees now keep appointments. It is a model of the door, and not a run of the federation.
+**The test of bug 1500 still fails.** With two nodes silent and 100 s of work for the other five, the last payee should read within 120 s. Our first run took 100 s, and we wrongly took the mark off. A later one took 129 s.
+Of 24 runs with eight other crowds, 10 were late, and the worst took 132 s. Even one crowd varies with the scheduler. The test now plays up to twelve crowds, and is marked again. We did not trace the late payees.
 
 ## Replaced
 
@@ -30,7 +31,7 @@ Now only a slow refill counts.
 | `ALiarHidesAPauseAndASettledReceiptFor110SecondsWhateverTheLoad`, `TwoFaultyNodesHideASettledReceiptFor110SecondsAtMost`, and the same `ThoughLobbiesAreFull` | `TwoLiarsHideNeitherAPauseNorASettledReceiptBeyondOneReturn` | The limit is 8 s. |
 | `APayeeWhoseNodeLosesPowerIsWokenByAnother` | `APayeeWhoseNextNodesHaveLostPowerSettlesAtAnother` | Two nodes are silent, with the same 30 s. |
 | `PayeesWhoJamTheDoorsAfterARushAllReadWithinTwoMinutes` | `PayeesWhoJamTheDoorsOnTheirReturnAllReadWithinTwoMinutes` | Payees now make the whole visit. |
-| `PayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime` | The same name | They keep appointments, with the same limit. |
+| `PayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime` | The same name | They keep appointments, with the same limit, in up to twelve crowds. |
 | `APayeeThatLosesItsSignalInARushSettlesWithin100SecondsOfFindingIt` | The same name | It bounded only `Await`, by 100 s or the length of the lapse, and still does. It now also bounds the visit that follows, by 100 s. We first gave that the shorter bound too, and it failed: if calls take 30 s to fail, a lapse of 45 s looks like a jam, and a routine sync rests for up to 70 s more. |
 | `APayeeComesBackOnceWhenItsNodeSaysThatTheRushIsOver` | `APayeeThatIsToldThereIsNoRoomUploadsNothingAndKeepsItsTime` | The node gives a time. |
 | `UnderTheFirstRulesAPayeeComesBackOnATimer` | `InARushAPayeeSettlesInOneVisitIfTheNodeHasRoom` | The room works under every version, and the test plays all four. |
