@@ -26,18 +26,18 @@ type stay struct {
 // A stay lasts for longestStay, or for stayHandshakes on a line where moving costs more.
 const longestStay, stayHandshakes = 16 * time.Second, 20
 
-// handedIn notes that the node which served last has had some hand-ins since a time, and shuns it once its stay is over.
+// handedIn notes that the node which served last has had some hand-ins since a time, and leaves it once its stay is over.
 // Otherwise a liar could keep a busy shop for many minutes, by taking a few at a time and answering just in time.
 func (c *Client) handedIn(since time.Time) {
 	longest := max(longestStay, stayHandshakes*c.usualHandshake())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.stay.node != c.served.Key {
-		c.stay = stay{node: c.served.Key}
+		c.stay.node, c.stay.took = c.served.Key, 0
 	}
 	c.stay.took += min(time.Since(since), time.Since(c.stay.until)) // Calls may overlap.
 	if c.stay.until = time.Now(); c.stay.took >= longest {
-		c.shunned[c.served.Key], c.stay = time.Now().Add(shunFor), stay{}
+		c.left[c.served.Key], c.stay.took = time.Now().Add(shunFor), 0
 	}
 }
 
@@ -55,14 +55,14 @@ func (c *Client) Served() protocol.Node {
 	return c.served
 }
 
-// rank shuffles a committee's nodes, and puts the one that served last first and the shunned ones last.
+// rank shuffles a committee's nodes, and puts the one that served last first and those that are shunned or left last.
 func (c *Client) rank(committee *protocol.Committee) []int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var first, middle, last []int
 	for i, node := range committee.Nodes {
 		list := &middle
-		if time.Now().Before(c.shunned[node.Key]) {
+		if time.Now().Before(c.shunned[node.Key]) || time.Now().Before(c.left[node.Key]) {
 			list = &last
 		} else if node.Key == c.served.Key {
 			list = &first

@@ -8,7 +8,7 @@ Found by: a model that had not written the code, by a test.
 
 **Cause.** A device left a node only if that denied it room or was overdue, and a device that a timer has brought back waits 8 s for each answer.
 
-**Fix.** Once a node has taken 16 s in all over a client's hand-ins, the client asks it last. On a slow line that is 20 handshakes, if those take longer. The same shop now settles within 39 s.
+**Fix.** Once a node has taken 16 s in all over a client's hand-ins, the client asks it last. An answer that was already on its way does not undo that. On a slow line that is 20 handshakes, if those take longer. The same shop now settles within 39 s.
 
 **Test.** `TestTwoSlowLiarsHoldABusyShopUpFor110SecondsAtMost`, in `client`.
 
