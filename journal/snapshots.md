@@ -32,7 +32,7 @@ It needs all nodes to have checkpoints at the same heights. They already did, si
 | A change of committee | A node with a gap is among the f that may be missing, even if it is new. | A newcomer can join in minutes, and 2f+1 of the next committee still have everything. To demand that of all would let a liar block its own removal. |
 | Backups and mirrors | They never have a gap. | They are what is left when everything else has failed. |
 | Mending | A gap is not damage. If the file that describes it is lost, it becomes damage, and is mended. | Mending goes forwards, at full speed, and asks every peer for hashes. |
-| The index | It is built only once the archive is whole. | Only a ledger can make postings. An index that began at the snapshot could serve most news at once, but every query would have to know how far back it looks. That is the next thing to gain. |
+| The index | It is built only once the archive is whole. | Only a ledger can make postings. An index that began at the snapshot could serve most news at once, but every query would have to know how far back it looks. [A recent index](recent-history.md) later did that. |
 
 ## Smaller choices
 
