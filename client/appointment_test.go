@@ -328,6 +328,25 @@ func TestABalanceFromARefillAfterTheReadCountsNoReceiptThatStillWaits(t *testing
 	})
 }
 
+// `sync --wait` comes back only while it is put off, and the read after the refill goes to another node, which may have room.
+func TestAReturnThatIsPutOffAndThenRefillsIsStillPutOff(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		o, rich := newShortage(n), n.newMember(1000)
+		r := o.visit(nil)
+		rich.pay(o.shop, 500)
+		rich.sync()
+		o.before = func(r request) {
+			if r.isSync {
+				n.set(roomy, all...)
+			}
+		}
+		for r.Appointment.PutOff() {
+			r = o.visit(r.Appointment)
+		}
+		require.Zero(t, r.Waiting, "it stopped waiting, having handed in %d", o.uploads())
+	})
+}
+
 // Other payees hand in all the payers' logs before one of the shop's requests, and the room or the signal ends before another.
 func TestWheneverAVisitEndsItsBalanceCountsNoReceiptThatIsShownAsArriving(t *testing.T) {
 	const requests, sales = 6, 150

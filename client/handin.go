@@ -24,13 +24,18 @@ func (x *exchange) handInRounds() (left []*receipt, err error) {
 			return nil, err
 		}
 	}
-	if room := x.room; !whole && x.mayTake() == 0 { // The balance lacks what has just settled, so it reads afresh.
-		left, x.missing = nil, nil
-		err = x.learn()
-		x.room = room
+	if !whole && x.mayTake() == 0 { // The balance lacks what has just settled.
+		return nil, x.learnAgain()
 	}
 	slices.SortFunc(left, compareSpends)
-	return left, err
+	return left, nil
+}
+
+// learnAgain is for a device that has been put off. It stays so, whatever room the next node has, since it hands in no more on this visit.
+func (x *exchange) learnAgain() error {
+	defer func(room *Room) { x.room = room }(x.room)
+	x.missing = nil
+	return x.learn()
 }
 
 // A round is one query's hand-ins, and the receipts that it asks about.
