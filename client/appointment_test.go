@@ -391,6 +391,57 @@ func TestWheneverAVisitEndsItsBalanceCountsNoReceiptThatIsShownAsArriving(t *tes
 	}
 }
 
+func TestAVisitThatEndsAmongStretchesCountsNoReceiptThatIsShownAsArriving(t *testing.T) {
+	for name, end := range map[string]manner{"the room": full, "the signal": silent} {
+		for endsAt := 1; endsAt <= 16; endsAt++ {
+			t.Run(fmt.Sprint(name, " ends at ", endsAt), func(t *testing.T) {
+				simulate(t, func(t *testing.T, n *network) {
+					o, regular := newOutage(n, false), n.newMember(100_00)
+					for _, between := range []int{700, 1300} {
+						regular.spendOften(o.gone, between, "")
+						fixture.Must(o.shop.Receive(regular.pay(o.shop, 100)))
+					}
+					n.rush()
+					n.set(roomy, all...)
+					o.before = func(request) {
+						if len(o.sent) == endsAt {
+							n.set(end, all...)
+						}
+					}
+					_, _ = o.client().Exchange(n.soon(), o.shop.Device, Plan{Lines: 5})
+					o.expectNoReceiptCountedTwice(210)
+				})
+			})
+		}
+	}
+}
+
+// Some receipts stay open after their own round, and are paid by others' hand-ins before the last.
+func TestAReceiptThatAnEarlierRoundLeftOpenIsNotCountedTwice(t *testing.T) {
+	for name, end := range map[string]manner{"the room": full, "the signal": silent} {
+		for endsAt := 3; endsAt <= 8; endsAt++ {
+			t.Run(fmt.Sprint(name, " ends at ", endsAt), func(t *testing.T) {
+				simulate(t, func(t *testing.T, n *network) {
+					o := newOutage(n, false).sellTo(6)
+					n.rush()
+					n.set(manner{room: &Room{Take: 4}, idle: true}, all...)
+					o.before = func(request) {
+						if len(o.sent) == 4 {
+							n.Confirm(fixture.Must(o.payer.Report()).Command)
+							n.set(manner{room: &Room{Take: 4}}, all...)
+						}
+						if len(o.sent) == endsAt {
+							n.set(end, all...)
+						}
+					}
+					_, _ = o.client().Exchange(n.soon(), o.shop.Device, Plan{Lines: 5})
+					o.expectNoReceiptCountedTwice(16)
+				})
+			})
+		}
+	}
+}
+
 func TestAReturnThatLosesSignalGivesNoAccountFromBeforeItsRefill(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o, rich := newShortage(n), n.newMember(1000)

@@ -9,17 +9,17 @@ import (
 
 // This file hands in what the ledger lacks, for as long as the node has room.
 
-// handInRounds returns the receipts that it has handed in and that are still open. Those that it had no room for stay missing.
-func (x *exchange) handInRounds() (left []*receipt, err error) {
+// handInRounds adds to left the receipts that it hands in and that stay open, and takes out any that settle. Those that it had no room for stay missing.
+func (x *exchange) handInRounds(left []*receipt) ([]*receipt, error) {
 	whole := true
 	for len(x.missing) > 0 && x.mayTake() > 0 && !x.givesWay() {
-		r, err := x.planRound()
+		r, err := x.planRound(left)
 		if err != nil {
 			return nil, err
 		}
-		open, err := x.update(r.asked, r.commands, len(r.unasked) == 0) // or the balance might count some that it did not ask about
+		open, err := x.update(r.asked, r.commands, r.isWhole()) // or the balance might count some that it did not ask about
 		if err == nil {
-			left, whole = append(left, x.sortOut(r, open)...), len(r.unasked) == 0
+			left, whole = x.sortOut(r, open), r.isWhole()
 		} else if err != ErrResize && err != ErrGaveUp {
 			return nil, err
 		}
@@ -42,12 +42,17 @@ func (x *exchange) learnAgain() error {
 type round struct {
 	commands  [][]byte
 	asked     []*receipt
-	carriedBy map[*receipt]int // places in commands
-	unasked   []*receipt
+	carriedBy map[*receipt]int // places in commands, or earlierRound
+	unasked   []*receipt       // of the missing ones,
+	stillLeft []*receipt       // and of those that were handed in before
 }
 
-// planRound fills one step of the line. It also asks about missing receipts that it does not carry, since other payees are handing in too.
-func (x *exchange) planRound() (r round, _ error) {
+const earlierRound = -1
+
+func (r *round) isWhole() bool { return len(r.unasked)+len(r.stillLeft) == 0 }
+
+// planRound fills one step of the line. It also asks about open receipts that it does not carry, since other payees are handing in too.
+func (x *exchange) planRound(left []*receipt) (r round, _ error) {
 	r.carriedBy = map[*receipt]int{}
 	size, most, last := 0, min(batchBytes, x.step()), protocol.SpendID{}
 	for payers := byLatest(x.missing); len(payers) > 0 && size < most && len(r.commands) < x.mayTake() && len(r.asked) < protocol.MaxPage; {
@@ -73,19 +78,27 @@ func (x *exchange) planRound() (r round, _ error) {
 			r.unasked = append(r.unasked, m)
 		}
 	}
+	spare = min(spare, len(left))
+	for _, m := range left[:spare] {
+		r.asked, r.carriedBy[m] = append(r.asked, m), earlierRound
+	}
+	r.stillLeft = left[spare:]
 	slices.SortFunc(r.asked, compareSpends)
 	return r, nil
 }
 
-// sortOut returns those of a round's open receipts that the node has taken. The others are still missing.
-func (x *exchange) sortOut(r round, open []*receipt) (left []*receipt) {
+// sortOut returns the open receipts that a node has taken, in this round or before. The others are still missing.
+func (x *exchange) sortOut(r round, open []*receipt) []*receipt {
+	var left []*receipt
 	taken := len(r.commands)
 	if x.room != nil && !(x.plan.Why == Urgent && x.isShortOfRoom()) { // or else they are pursued, which waits for room
 		taken = max(0, taken-x.room.PassedOver)
 	}
 	x.missing = r.unasked
 	for _, m := range open {
-		if i, carried := r.carriedBy[m]; carried && (i < taken || taken == len(r.commands)) || m.Confirmed || x.lost {
+		if i, carried := r.carriedBy[m]; i == earlierRound {
+			r.stillLeft = append(r.stillLeft, m)
+		} else if carried && (i < taken || taken == len(r.commands)) || m.Confirmed || x.lost {
 			left = append(left, m)
 		} else {
 			x.missing = append(x.missing, m)
@@ -93,7 +106,7 @@ func (x *exchange) sortOut(r round, open []*receipt) (left []*receipt) {
 	}
 	slices.SortFunc(x.missing, compareSpends)
 	x.HandedIn += max(0, taken-len(left)) // pursue counts the receipts that it hands in again
-	return left
+	return append(left, r.stillLeft...)
 }
 
 // byLatest groups sorted receipts by payer. Those with the highest numbers come first, since they leave least for other payees to bring.
