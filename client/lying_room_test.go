@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -189,5 +190,34 @@ func TestTwoLiarsWhoDrawAVisitOutBeforeTheyPutAShopOffHoldItUpFor110SecondsAtMos
 				})
 			})
 		}
+	}
+}
+
+// A shop that has paid meanwhile must refill when it comes back, and is then patient with a slow node.
+func TestALiarThatIsSlowOverAReturnsRefillEarnsNoLongerWait(t *testing.T) {
+	slowly := func(refill, delay time.Duration, rounds int) lie {
+		return func(r request) manner {
+			if r.isSync {
+				return manner{delay: refill}
+			} else if rounds--; rounds < 0 {
+				return manner{delay: delay, room: full.room}
+			}
+			return manner{delay: delay, room: &Room{Take: 4}}
+		}
+	}
+	for second := range 4 {
+		simulate(t, func(t *testing.T, n *network) {
+			o := newOutage(n, false).sellTo(118)
+			n.rush()
+			n.set(roomy, all...)
+			o.meets(slowly(0, 900*ms, 18), slowly(7900*ms, 7900*ms, second))
+			o.luck = func(n int64) int64 { return n - 1 } // so that each wait is the longest
+			began := time.Now()
+			for r := o.visit(nil); r.Appointment != nil; r = o.visit(r.Appointment) {
+				o.shop.pay(o.gone, 1)
+			}
+			require.Empty(t, fixture.Must(o.shop.Unsettled()))
+			require.Less(t, time.Since(began), promisedDelay)
+		})
 	}
 }
