@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
@@ -266,4 +267,17 @@ func TestASaleThatIsMadeGoodByItsNumberAloneIsNotTakenForItsConfirmedRival(t *te
 		require.Equal(t, "incoming.confirmed 7.00", w.plays("till tells with amounts"), tills)
 		require.Equal(t, "17.00", w.plays("balance shop"))
 	}
+}
+
+func TestADayOfAStandingOrderThatWasMadeGoodIsNotPaidAgain(t *testing.T) {
+	w := newWorld(t)
+	w.plays("open shop 0.00 till", "open ben 0.00", "open ana 100.00 phone", "open boss 100.00 office",
+		"phone orders shop 10.00 every week named rent", "phone honours confirming", "wait 168h", "phone syncs", "backup", "phone pays ben 1.00", "phone syncs", "phone honours")
+	phone := w.phones["phone"]
+	w.receipts["r"] = fixture.Must(device.ParseReceipt(fixture.Must(phone.Receipt(fixture.Must(phone.Device.Status()).Saved))))
+	w.plays("till takes r", "restore", "till syncs", "add new to ana replacing phone", "office pays ana 50.00", "office syncs", "make-good r from ana off till")
+	require.Equal(t, "20.00", w.plays("balance shop"))
+	require.Equal(t, "0 of rent needs_review", w.plays("new syncs", "new honours confirming"))
+	require.Equal(t, "20.00", w.plays("new resumes rent", "new honours confirming", "balance shop"))
+	require.Equal(t, "30.00", w.plays("wait 168h", "new syncs", "new honours confirming", "balance shop"))
 }

@@ -30,6 +30,10 @@ func (t *Table) LastPaid(to protocol.AccountID, since protocol.Time, passes func
 func (t *Table) lastPaid(to protocol.AccountID, since, dated protocol.Time, passes func(*Payment) bool) (last *Payment) {
 	effort := 2000
 	for s := range t.between(Key{Date: dateOf(dated)}, Key{lastDate, math.MaxUint64}, -1, &to) {
+		if isCharge(s) && s.From == t.Account && t.judge(s).Listed { // It stands for a spend that the device may never see.
+			spend, _ := t.spendOf(s)
+			s = cmp.Or(spend, s)
+		}
 		if v := t.judge(s); s.Kind == protocol.MovedBySpend && !v.Hidden && v.Progress != Refused && t.madeAt(s) >= since {
 			if p := t.describe(s, v); passes(p) {
 				p.Made = t.madeAt(s)
