@@ -31,7 +31,7 @@ func (x *exchange) handInRounds(left []*receipt) ([]*receipt, error) {
 	return left, nil
 }
 
-// learnAgain is for a device that has been put off. It stays so, whatever room the next node has, since it hands in no more on this visit.
+// learnAgain is for a device that hands in no more on this visit. If it has been put off it stays so, whatever room the next node has.
 func (x *exchange) learnAgain() error {
 	defer func(room *Room) { x.room = room }(x.room)
 	x.missing = nil
