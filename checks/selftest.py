@@ -302,14 +302,16 @@ def void_invitation():
 
 
 def unpaid():
-    """From height 5 the cooperative has 100, and account 1 owes 50 and has been made good 7 for the spend 3:4, which is account 2's."""
+    """From height 5 the cooperative has 100, and account 1 owes 50 and has been made good 7 for the spend 3:4, which is account 2's.
+    That device's log ends at 5."""
     c = checker(balance=defaultdict(check.Series), owes=defaultdict(check.Series), limit=defaultdict(check.Series), lent=check.Series(), moving_in=check.Series(), owner={3: 2},
-                lines=defaultdict(list, {1: [Some(kind="made_good", ref="3:4", amount=7, height=5)]}))
+                lines=defaultdict(list, {1: [Some(kind="made_good", ref="3:4", amount=7, height=5)]}), heights={3: [1, 2, 3, 4, 5]})
     c.balance[0].set(5, 100)
     c.balance[1].set(5, -50)
     for kind, to, amount, seq, right in (("pay_out", 1, 100, 0, set()), ("pay_out", 1, 101, 0, {"no_funds"}), ("write_off", 1, 50, 0, set()),
                                          ("write_off", 1, 51, 0, {"not_owed"}), ("made_good", 1, 7, 5, set()), ("made_good", 1, 8, 4, {"not_owed"}),
-                                         ("made_good", 1, 7, 4, {"not_owed", "repeated"}), ("made_good", 2, 7, 5, {"not_owed"})):
+                                         ("made_good", 1, 7, 4, {"not_owed", "repeated"}), ("made_good", 2, 7, 5, {"not_owed"}),
+                                         ("made_good", 1, 7, 6, {"not_owed"})):
         order = {"pays": (kind, to, amount), "after": 10, "spend": (3, seq)}
         assert {verdict for verdict in wire.VERDICTS if c.unpayable(order, verdict, 20)} == right, order
 
