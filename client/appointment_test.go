@@ -418,7 +418,7 @@ func TestAVisitThatEndsAmongStretchesCountsNoReceiptThatIsShownAsArriving(t *tes
 						}
 					}
 					_, _ = o.client().Exchange(n.soon(), o.shop.Device, Plan{Lines: 5})
-					o.expectNoReceiptCountedTwice(210)
+					require.LessOrEqual(t, o.shown(), protocol.Amount(210))
 				})
 			})
 		}
@@ -444,7 +444,7 @@ func TestAReceiptThatAnEarlierRoundLeftOpenIsNotCountedTwice(t *testing.T) {
 						}
 					}
 					_, _ = o.client().Exchange(n.soon(), o.shop.Device, Plan{Lines: 5})
-					o.expectNoReceiptCountedTwice(16)
+					require.LessOrEqual(t, o.shown(), protocol.Amount(16))
 				})
 			})
 		}
