@@ -118,7 +118,7 @@ func TestPayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime(t *testi
 	if knownbug.Shown(t, 1500, "the last payee read after") {
 		return
 	}
-	for crowd := uint64(0); crowd < 12 && !t.Failed(); crowd++ {
+	for crowd := uint64(0); crowd < 60 && !t.Failed(); crowd++ {
 		simulate(t, func(t *testing.T, n *network) {
 			if last := (homecoming{work: 100 * time.Second, queue: 30 * time.Second, silent: 2, crowd: crowd}).play(t, n); last > 2*time.Minute {
 				t.Errorf("the last payee read after %v", last)

@@ -19,7 +19,7 @@ A liar that took four hand-ins at a time, and answered just within the device's 
 Now only a slow refill counts.
 
 **The test of bug 1500 still fails.** With two nodes silent and 100 s of work for the other five, the last payee should read within 120 s. Our first run took 100 s, and we wrongly took the mark off. A later one took 129 s.
-Of 24 runs with eight other crowds, 10 were late, and the worst took 132 s. Even one crowd varies with the scheduler. The test now plays up to twelve crowds, and is marked again. We did not trace the late payees.
+Of 24 runs with eight other crowds, 10 were late, and the worst took 132 s. Even one crowd varies with the scheduler. After the later fixes, 9 of 48 crowds were late, and twelve in a row once passed. The test now plays up to sixty, and is marked again. We did not trace the late payees.
 
 ## Replaced
 
