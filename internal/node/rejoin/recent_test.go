@@ -49,7 +49,7 @@ func (s *scene) serveExcerpts() *atomic.Int32 {
 		number := min(binary.BigEndian.Uint64(request[8:]), last)
 		age := protocol.Period(last+1-number) * s.coop.Charter.GrantLifetime / stepsPerLifetime
 		p := protocol.Posting{Height: 1, Time: tip.Time.Add(-age - 1), Kind: protocol.MovedByAdvance, To: 1, Amount: 1}
-		return p.Append(binary.AppendUvarint(nil, number))
+		return append(p.Append(binary.AppendUvarint(nil, number)), 0) // The last byte is its empty More.
 	}
 	for _, mesh := range s.meshes[1:] {
 		mesh.Serve(catchup.TopicExcerptDigest, func(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -70,7 +72,7 @@ func (x *Index) Wanted() (height, upTo uint64) {
 
 // Excerpt returns the last of the postings that are at or below both a height and a number. It ends with the one that
 // brings it to size bytes, or with the ledger's first. It is the same on every node: the number of its newest posting, as a
-// varint, and then the postings, newest first.
+// varint, and then the postings, newest first, as appendWhole writes them.
 func (x *Index) Excerpt(ctx context.Context, height, upTo uint64, size int) (excerpt []byte, err error) {
 	err = x.read(ctx, height, func(r *reader) {
 		if !r.need(r.knowsNumbers() && height >= r.Floor.Height) {
@@ -82,11 +84,30 @@ func (x *Index) Excerpt(ctx context.Context, height, upTo uint64, size int) (exc
 		step := func(rows *pebble.Iterator) bool { return rows.SeekGE(first) }
 		for ; number > r.Shift && len(excerpt) < size && r.need(number > r.Floor.Postings); number-- {
 			p := r.rowAfter(step, number)
-			excerpt, step = new(r.withEntries(p)).Append(excerpt), (*pebble.Iterator).Prev
+			excerpt, step = appendWhole(excerpt, r.withEntries(p)), (*pebble.Iterator).Prev
 			r.room.Clear()
 		}
 	})
 	return excerpt, err
+}
+
+// appendWhole adds what the journal's form of a transfer leaves out, since a statement shows that too.
+func appendWhole(b []byte, p protocol.Posting) []byte {
+	c := codec.Writer(p.Append(b))
+	if p.Run.Device == 0 {
+		codec.Blob(c, &p.More)
+	}
+	return c.Buffer()
+}
+
+// readWhole undoes appendWhole.
+func readWhole(b []byte) (p protocol.Posting, rest []byte, err error) {
+	p, rest, err = protocol.ReadPosting(b)
+	c := codec.Reader(rest)
+	if p.Run.Device == 0 {
+		codec.Blob(c, &p.More)
+	}
+	return p, c.Buffer(), cmp.Or(err, c.Err())
 }
 
 // Prepend adds the excerpt that Wanted has named, which must be known to be true. It is for one goroutine at a time.
@@ -118,8 +139,9 @@ func readExcerpt(excerpt []byte) (last uint64, b *block, err error) {
 		return 0, nil, errors.New("an excerpt of the index has no number")
 	}
 	b = new(block)
-	for p, err := range (&protocol.Journal{Postings: excerpt[size:]}).All() {
-		if err != nil {
+	for rest := excerpt[size:]; len(rest) > 0; {
+		var p protocol.Posting
+		if p, rest, err = readWhole(rest); err != nil {
 			return 0, nil, err
 		}
 		b.postings = append(b.postings, p)

@@ -25,7 +25,11 @@ type pair struct {
 const pairHeights, base = 120, 90
 
 func newPair(t *testing.T, seed uint64, fsys vfs.FS, generation int) *pair {
-	p := &pair{model: newModel(rand.New(rand.NewPCG(seed, 68)), pairHeights), t: t}
+	return pairOf(t, newModel(rand.New(rand.NewPCG(seed, 68)), pairHeights), fsys, generation)
+}
+
+func pairOf(t *testing.T, m *model, fsys vfs.FS, generation int) *pair {
+	p := &pair{model: m, t: t}
 	p.whole, p.recent = p.open(t, vfs.NewMem(), 500), p.open(t, fsys, generation)
 	t.Cleanup(func() { require.NoError(t, errors.Join(p.whole.Close(), p.recent.Close())) })
 	require.NoError(t, errors.Join(p.addTo(p.whole, pairHeights), p.recent.BeginAfter(base), p.addTo(p.recent, pairHeights)))
@@ -103,6 +107,27 @@ func TestARecentIndexAnswersAsAWholeOneDoesOrNotAtAll(t *testing.T) {
 		_, err = p.recent.Journal(t.Context(), &protocol.Query{Height: pairHeights})
 		require.Equal(t, ErrLacking, err)
 	}
+}
+
+// By that field the payer's other devices know that the bill is paid. The journal's form of a posting leaves it out.
+func TestAnExcerptKeepsTheReferenceOfASaleThatWasMadeGood(t *testing.T) {
+	proof := protocol.SaleProof{Entry: protocol.Entry{Ref: "till-2-eKsAQuDbfGXE/12.00"}}
+	m := newModel(rand.New(rand.NewPCG(7, 68)), pairHeights)
+	for i := range m.blocks {
+		m.blocks[i] = append(m.blocks[i], protocol.Posting{
+			Height: uint64(i + 1), Time: protocol.Time((i + 1) * 1000), Kind: protocol.MovedByMakingGood, Account: apart, To: 2 * apart, Amount: 12_00, Ref: "4:17", More: proof.ForPayer(),
+		})
+	}
+	p := pairOf(t, m, vfs.NewMem(), 40)
+	for p.recent.After() > 0 {
+		require.NoError(t, p.goBack())
+	}
+	q := protocol.Query{Height: pairHeights, Account: apart}
+	got := fixture.Must(readStatement(q, p.recent))
+	oldest := got[slices.IndexFunc(got, func(l protocol.Line) bool { return l.Kind == protocol.MovedByMakingGood })]
+	ref, _ := oldest.Extension.SaleRef()
+	require.Equal(t, proof.Entry.Ref, ref)
+	require.Equal(t, fixture.Must(readStatement(q, p.whole)), got)
 }
 
 func TestNewsSinceTheCheckpointNeedsNoPeer(t *testing.T) {
