@@ -22,6 +22,14 @@ type Bookmark struct {
 	height, lines uint64 // It is after so many lines of that height.
 	// mark is a digest of those lines, since a till for staff is shown fewer than other readers are. Bookmarks from version 2 have none.
 	mark uint32
+	// Balance is zero unless a reader that keeps a running balance has set it, and is dropped when the bookmark moves on.
+	Balance LineBalance
+}
+
+// A LineBalance is an account's balance just after a line, and when that line was confirmed.
+type LineBalance struct {
+	Amount    protocol.Amount
+	Confirmed protocol.Time
 }
 
 // pass moves a bookmark past the next line.
@@ -36,7 +44,9 @@ func (b *Bookmark) pass(line protocol.Line) {
 // String ends in check digits, since a bookmark that was cut short or mistyped would skip or repeat lines without a word.
 func (b Bookmark) String() string {
 	text := fmt.Sprintf("%d-%d-%d-%d", uint32(b.account), b.epoch, b.height, b.lines)
-	if b.mark != 0 {
+	if b.Balance.Confirmed != 0 {
+		text += fmt.Sprintf("-%d-%d-%d", b.mark, int64(b.Balance.Confirmed), int64(b.Balance.Amount))
+	} else if b.mark != 0 {
 		text += fmt.Sprintf("-%d", b.mark)
 	}
 	return fmt.Sprintf("%s-%.4s", text, protocol.HashOf([]byte(text)))
@@ -45,7 +55,8 @@ func (b Bookmark) String() string {
 // ParseBookmark undoes String. An empty text is the start.
 func ParseBookmark(text string) (b Bookmark, _ error) {
 	numbers := text[:max(0, strings.LastIndex(text, "-"))]
-	_, _ = fmt.Sscanf(numbers, "%d-%d-%d-%d-%d", (*uint32)(&b.account), &b.epoch, &b.height, &b.lines, &b.mark) // what it cannot read differs below
+	_, _ = fmt.Sscanf(numbers, "%d-%d-%d-%d-%d-%d-%d", (*uint32)(&b.account), &b.epoch, &b.height, &b.lines, &b.mark,
+		(*int64)(&b.Balance.Confirmed), (*int64)(&b.Balance.Amount)) // what it cannot read differs below
 	if text != "" && text != b.String() {
 		return b, protocol.Errorf(BadCursor, "%.60q is not a cursor; give the one that the last statement ended with", text)
 	}

@@ -6,12 +6,16 @@ import (
 )
 
 // Nodes tell a member only the present balance. An earlier one is the sum of the
-// lines before it, and also the present balance less the lines since.
+// lines before it, and also the present balance less the lines since. A CSV's
+// cursor carries its balance, or a script that pages would pay for that sum each time.
 
 // balanceAtStart is the balance before the part's oldest line.
 func (r *reading) balanceAtStart() (protocol.Amount, error) {
-	if r.part.After == (client.Bookmark{}) {
+	switch carried := r.part.After.Balance; {
+	case r.part.After == client.Bookmark{}, carried.Confirmed != 0 && carried.Confirmed < r.part.From: // The period begins after the cursor.
 		return r.balanceAt(r.part.From)
+	case carried.Confirmed != 0:
+		return carried.Amount, nil
 	}
 	since, err := r.sum(client.Extract{From: r.part.From, After: r.part.After})
 	return r.account.Balance - since, err

@@ -40,3 +40,5 @@ func (c csvWriter) write(r *row) {
 }
 
 func (c csvWriter) flush() error { return c.out.Flush() }
+
+func (c csvWriter) hasBalances() bool { return !c.noBalance }

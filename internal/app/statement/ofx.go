@@ -85,6 +85,8 @@ func (o *ofxWriter) write(r *row) {
 
 func (o *ofxWriter) flush() error { return o.out.Flush() }
 
+func (o *ofxWriter) hasBalances() bool { return false }
+
 func (r *row) party() string {
 	if r.other == protocol.Reserve {
 		return "Cooperative"

@@ -49,6 +49,8 @@ type row struct {
 type writer interface {
 	write(*row)
 	flush() error
+	// hasBalances reports whether it is given the true balance to begin with, and so that of each row.
+	hasBalances() bool
 }
 
 // Write writes a part of an account's statement, as of one block. It moves part.After past each line that it has read,
@@ -113,6 +115,9 @@ func (r *reading) copyTo(out writer, balance protocol.Amount) error {
 		} else {
 			balance += next.change
 			next.balance = balance
+		}
+		if out.hasBalances() && !r.part.Newest {
+			r.part.After.Balance = client.LineBalance{Amount: balance, Confirmed: line.Confirmed}
 		}
 		next.name = names[next.other]
 		if r.count(&line); len(batch) == batchRows {

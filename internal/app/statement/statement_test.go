@@ -188,6 +188,86 @@ func TestALineHasTheSameBalanceInEveryPartOfAStatement(t *testing.T) {
 	require.Equal(t, whole, paged)
 }
 
+// pages reads a CSV as a script does, which keeps only the text of the cursor. It returns the rows, and the last cursor.
+func (m trader) pages(part client.Extract, cursor string, most int) (rows []string, _ string) {
+	for range most {
+		var text strings.Builder
+		part.After = fixture.Must(client.ParseBookmark(cursor))
+		require.NoError(m.n, m.write(&text, CSV, &part))
+		page := cells(text.String(), "height", "kind", "seq", "amount", "balance")
+		if rows, cursor = append(rows, page...), part.After.String(); len(page) == 0 {
+			break
+		}
+	}
+	return rows, cursor
+}
+
+func TestPagingThroughACSVDoesNotReadTheLaterLinesEachTime(t *testing.T) {
+	linesAskedFor := func(sales int, from protocol.Time) int64 {
+		n := newTown(t)
+		shop := busyShop(n, sales)
+		whole, _ := shop.pages(client.Extract{}, "", 1)
+		var asked atomic.Int64
+		n.onQuery(func(q *protocol.Query) error {
+			if q.Kind == protocol.QueryStatement {
+				asked.Add(int64(q.PageSize()))
+			}
+			return nil
+		})
+		paged, _ := shop.pages(client.Extract{From: from, Limit: 500}, "", 100)
+		require.Equal(t, whole, paged)
+		return asked.Load()
+	}
+	for _, from := range []protocol.Time{0, 1} {
+		require.Less(t, linesAskedFor(10_000, from), 5*linesAskedFor(2500, from), "four times as many sales")
+	}
+}
+
+func TestTheBalanceIsRightAfterAnyCursor(t *testing.T) {
+	n := newTown(t)
+	shop, starts := tenDays(n)
+	whole, _ := shop.pages(client.Extract{}, "", 1)
+	for lines := 1; lines <= len(whole); lines++ {
+		first, cursor := shop.pages(client.Extract{Limit: lines}, "", 1)
+		// A plain statement gives the cursor that earlier releases did.
+		plain := client.Extract{Account: shop.number, Limit: lines}
+		for _, err := range n.client().ReaderOf(shop.Device).Extract(t.Context(), &plain) {
+			require.NoError(t, err)
+		}
+		for _, cursor := range []string{cursor, plain.After.String()} {
+			rest, _ := shop.pages(client.Extract{Limit: 20}, cursor, 100)
+			require.Equal(t, whole, slices.Concat(first, rest))
+
+			// A script may move its first day on, past lines that it has not read.
+			later, _ := shop.pages(client.Extract{From: starts[5]}, "", 1)
+			rest, _ = shop.pages(client.Extract{From: starts[5], Limit: 20}, cursor, 100)
+			require.Equal(t, strings.Join(whole[max(lines, len(whole)-len(later)):], "\n"), strings.Join(rest, "\n"))
+		}
+	}
+}
+
+func TestACursorKeepsABalanceBelowZeroAndNoneFromATillForStaff(t *testing.T) {
+	n := newTown(t)
+	shop, ada := n.open("Shop"), n.open("Ada")
+	till := n.add(shop.number, client.NewDevice{ReceiveOnly: true})
+	shop.pay(ada.number, "wages", 50_00)
+	for _, id := range []string{"A1", "A2"} {
+		ada.pay(shop.number, fixture.Must(till.Issue(id, 3_00, "")).Ref, 3_00)
+	}
+	whole, _ := shop.pages(client.Extract{}, "", 1)
+	require.Contains(t, whole[2], "|-44.00")
+	_, owners := shop.pages(client.Extract{Limit: 2}, "", 1)
+	_, tills := till.pages(client.Extract{Limit: 1}, "", 1)
+	for _, cursor := range []string{owners, tills} {
+		rest, _ := shop.pages(client.Extract{}, cursor, 1)
+		require.Equal(t, whole[2:], rest)
+		rest, _ = till.pages(client.Extract{}, cursor, 1)
+		require.Equal(t, []string{strings.TrimSuffix(whole[2], "-44.00")}, rest)
+	}
+	_, err := client.ParseBookmark(strings.Replace(owners, "--4700-", "-4700-", 1))
+	fixture.WantCode(t, err, client.BadCursor)
+}
+
 // onQuery has every query pass a function, which may refuse it.
 func (n *town) onQuery(pass func(*protocol.Query) error) {
 	n.nodes.Link = func(_ context.Context, _ protocol.Node, message []byte, deliver func()) error {
