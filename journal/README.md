@@ -166,6 +166,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The review of the sync](review-of-the-sync.md) | What a second reader found in the long rests and the marks for liars, and what held. |
 | [The review of thin lines](review-of-thin-lines.md) | What two reviewers found with liars and short spells, and how the wallet fares on slow lines. |
 | [The review of the nine families](review-of-the-nine-families.md) | What two readers found in refunds, standing orders, pledges and making good, and whether the altered fault tests are as strict. |
+| [The review of rebuilds, proofs and books](review-of-rebuilds-and-proofs.md) | What a second reader found in the recent index, proofs of payment, CSV and OFX, and what held. |
 | [The checks, commit by commit](checks-by-commit.md) | What ran on each commit before the first release, and what it found. |
 | [Mending release 2.0.0](mending-version-2.md) | What testers found after that release and in its fixes, the leads that are left, and every failed run. |
 | [Mending, from b16f41dc on](mending-again.md) | The same for the next fixes. |
