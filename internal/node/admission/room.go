@@ -30,7 +30,9 @@ const (
 	leastTake = 8
 
 	// Hand-ins may slow commands by allowedDelay, but not beyond slowest, and any slack for far nodes or slow disks.
-	allowedDelay, slowest = 120 * time.Millisecond, 600 * time.Millisecond
+	allowedDelay, slowest = 70 * time.Millisecond, 600 * time.Millisecond
+	// usualRise is the most that one block adds to the usual delay. Otherwise a brief stall would pass for it, and open the window wide.
+	usualRise = time.Millisecond
 	// promiseFades is how soon room that was offered is free again, if nothing comes.
 	promiseFades = 500 * time.Millisecond
 	// LinePatience is how long a query's hand-ins wait for the window. After twice that, its device would send copies to other nodes.
@@ -169,11 +171,11 @@ func (r *Room) steer(took time.Duration) {
 	} else if took < r.usual { // so that an earlier crowd is soon forgotten
 		r.usual += (took - r.usual) / 4
 	} else if r.held <= 2*leastWindow {
-		r.usual += (took - r.usual) / 16
+		r.usual += min((took-r.usual)/16, usualRise)
 	}
 	aim := min(r.usual+allowedDelay, slowest+r.slack())
 	// A window that is not being used has not been put to the test, and so must not grow.
-	if change := 1 + min(max(float64(aim-took)/float64(aim)/2, -0.2), 0.15); change < 1 && r.held > leastWindow || change > 1 && r.pressed {
+	if change := 1 + min(max(float64(aim-took)/float64(aim)/2, -0.2), 0.05); change < 1 && r.held > leastWindow || change > 1 && r.pressed {
 		r.window = min(max(r.window*change, leastWindow), mostWindow)
 	}
 	r.pressed = false
