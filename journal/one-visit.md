@@ -209,6 +209,25 @@ So a crowded node must be able to send a device away for long, and a liar must n
 
 We first counted the whole visit. But a returning device is patient, so the liar answered slowly and earned the full 48 s ([bug 3481](bugs/3481-a-liar-earned-a-longer-wait-by-being-slow.md)). Only the refill counts now, since a device hedges that.
 
+### A long shortage
+
+A tenth of the burst is short of room for 12 s, and its p99 wait was 578 ms. Eight tenths are short for 90 s, and the wait was 1,210 ms. So the small run had misled us again.
+[`one-visit-trace.patch`](one-visit-trace.patch) traces a node's room beside the machine's idle time. These are single runs at the burst's true rate, with seed 5200202.
+
+| Share of the burst | Hand-ins may add; the window grows by | Wait; informed, p99, ms | Settled, s: median; p99 | Connections |
+|---|---|---|---|---|
+| 0.8 | 120 ms; 15% a block | 1,210; 1,837 | 0.67; 84 | 1.68 |
+| 0.8, with one node dead and one slow liar | The same | 1,226; 1,432 | 0.73; 91 | 2.30 |
+| 0.4 | The same | 759; 976 | 0.67; 44 | 1.40 |
+| 0.4 | 60 ms; 5% | 576; 719 | 0.67; 61 | 1.57 |
+
+The trace showed two things.
+
+- **A stall passed for the usual delay.** The window closed during it, so the node took those blocks for ones with few hand-ins. Its usual delay went from 159 to 221 ms, the window opened from 104 KiB to 1.8 MiB, and the machine had 5% idle. The usual delay now rises by a millisecond a block at most.
+- **The machine is the limit.** At 120 ms it had 12 to 17% idle throughout the shortage. The nodes must take in every entry, which costs seven nodes about 7 µs. The lab spends more than that on making up the receipts that real payees already hold: 27% of its time in a small profile, spread over drawing, packing and sealing.
+
+So on one machine the wait trades against the slowest settling, and we could not have both targets. Refills go first, and we chose 70 ms and 5%.
+
 ### Doing without notices
 
 Signed notices told a device that the nodes were laden, and it then waited 800 ms longer before it sent a copy. Without them, a sync that may be one of a crowd sends copies one at a time.

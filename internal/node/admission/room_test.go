@@ -138,7 +138,7 @@ func TestTheWindowGrowsOnlyWhileItIsUsedAndCommandsAreQuick(t *testing.T) {
 			r.steer(usual)
 		}
 		require.EqualValues(t, firstWindow, r.window)
-		for range 10 {
+		for range 25 {
 			fill(t, r)
 			r.steer(usual)
 		}
@@ -147,5 +147,21 @@ func TestTheWindowGrowsOnlyWhileItIsUsedAndCommandsAreQuick(t *testing.T) {
 			r.steer(usual + 3*allowedDelay)
 		}
 		require.EqualValues(t, leastWindow, r.window)
+	})
+}
+
+func TestAStallDoesNotPassForTheUsualDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const usual = 150 * time.Millisecond
+		r := roomAt(0)
+		r.steer(usual)
+		for range 20 {
+			r.steer(4 * usual)
+		}
+		for range 20 {
+			fill(t, r)
+			r.steer(usual + 2*allowedDelay)
+		}
+		require.Less(t, r.window, 1.0*firstWindow)
 	})
 }
