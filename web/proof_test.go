@@ -34,7 +34,7 @@ func TestLong_AWalletSharesAProofThatAStrangerAndTheConsoleCheck(t *testing.T) {
 	stranger := &member{t: t, committee: c, phone: c.NewBrowser(t)}
 	stranger.Page = stranger.phone.Open(c.Origin)
 	stranger.Press("Check a proof")
-	stranger.inspectInBothLanguages("proof-check", "Point the camera at the proof", "Apunta la cámara al justificante")
+	stranger.inspectInBothLanguages("proof-check", "The camera is not available", "La cámara no está disponible") // This phone has none yet.
 	stranger.phone.SetOnline(false)
 	stranger.paste(proof[:300] + strings.ToUpper(proof[300:]))
 	stranger.See("Do not rely on it")
