@@ -48,6 +48,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [History on thin lines](history-on-thin-lines.md) | Deflate what nodes sign, fetch it last and from one node, and have hand-ins give way to a refill. |
 | [One visit settles everything](one-visit.md) | Payees hand in at once, as far as a node has room, and each entry is ordered once. The rival that lost, and how long to stay away. |
 | [Relays and cut syncs](relays.md) | What a liar can do with a signed head, why short tails are not signed, and what a lost move to version 4 does. |
+| [The lobby's last figures](the-lobbys-last-figures.md) | The burst and the federation, as the manual gave them for release 3.0.0. |
 | [The tests of one visit](one-visit-tests.md) | What became of each test of the waiting, and the two bugs that their successors found. |
 | [Scans that finish](scanning.md) | A long receipt is shown as changing QR codes, and any few of them are enough. Our own code finds them in the picture, since the Go library stalled one sale in sixteen. |
 | [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |

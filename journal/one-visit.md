@@ -240,3 +240,33 @@ Signed notices told a device that the nodes were laden, and it then waited 800 m
 | More patience, and no news | 6.7; 7.7 | 2.85 | 102 |
 
 Patience saves half a connection for each device, and no time that these runs can show. With no proof behind it, it would let a slow liar add 800 ms to a seventh of all refills. So neither landed.
+
+### The runs of what landed
+
+These are of 5882af4f, on the idle machine with seed 5200303. No promise was broken. The federation's runs went in turn, with one node dead and one slow liar. The host's wait is how long it kept the machine's processors waiting.
+
+| | Wait; informed, p99, s | Settled, s: median; p99 | Last receipt, s | Connections | A node's CPU, s; disk, MiB | The host's wait, s |
+|---|---|---|---|---|---|---|
+| A tenth of the federation, c4293c5a | 14.0; 22.7 | 42; 59 | 34 | 3.27 | 131; 356 | 182 |
+| | 6.4; 6.9 | 36; 75 | 52 | 2.76 | 115; 374 | 9 |
+| | 7.0; 9.9 | 36; 76 | 51 | 2.81 | 118; 378 | 7 |
+| The same, with one visit | 7.6; 8.8 | 27; 53 | 50 | 3.71 | 115; 217 | 43 |
+| | 8.7; 11.1 | 31; 53 | 39 | 3.87 | 112; 219 | 103 |
+| | 7.9; 9.2 | 26; 50 | 42 | 3.63 | 104; 219 | 14 |
+| The whole burst, with one visit | 0.649; 0.825 | 0.67; 173 | 0.7 | 2.78 | 686; 3,266 | 65 |
+
+**The federation's refills are about a second slower** than in the lobby's two quiet runs. Its devices make one more connection each, and short receipts are now ordered sealed.
+
+**The whole burst misses three targets:** the wait by 49 ms, the slowest settling, and the connections. The lobby's wait was 429 ms. 73% of devices settled in one visit, and the rest came back 337,000 times.
+That is about five times as many visits as new devices made during the shortage. So the returns probably take the processors that would end it, and longer times away are the next thing to try.
+
+Before that tuning, a tenth of the burst ran once on each side, with seed 5200101:
+
+| | Wait; informed, p99, ms | Settled, s: median; p99 | Last receipt, s | A node's CPU, s; disk, MiB |
+|---|---|---|---|---|
+| c4293c5a | 396; 666 | 36.5; 65.4 | 27.4 | 59.6; 389 |
+| cc0e9aaa | 578; 720 | 0.67; 12.8 | 0.6 | 59.5; 469 |
+| c4293c5a, with one node dead and one slow liar | 939; 1,035 | 36.5; 65.2 | 26.0 | 65.1; 401 |
+| cc0e9aaa, the same | 1,050; 1,176 | 0.74; 19.1 | 0.7 | 68.1; 463 |
+
+**The code.** Landing one visit took 647 more lines of Go out than it put in, not counting tests. But the client, the node's admission, queries and pipeline, and the API are still about 780 lines longer than at 00f66016, since the work on thin lines had added 1,300.
