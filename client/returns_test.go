@@ -17,7 +17,6 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -114,15 +113,13 @@ func TestPayeesWhoJamTheDoorsOnTheirReturnAllReadWithinTwoMinutes(t *testing.T) 
 }
 
 // One payee's bad luck decides the last time, so one crowd shows little.
-func TestPayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime(t *testing.T) {
-	if knownbug.Shown(t, 1500, "the last payee read after") {
-		return
-	}
-	for crowd := uint64(0); crowd < 60 && !t.Failed(); crowd++ {
-		simulate(t, func(t *testing.T, n *network) {
-			if last := (homecoming{work: 100 * time.Second, queue: 30 * time.Second, silent: 2, crowd: crowd}).play(t, n); last > 2*time.Minute {
-				t.Errorf("the last payee read after %v", last)
-			}
+func TestLong_PayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime(t *testing.T) {
+	for crowd := range uint64(60) {
+		t.Run(fmt.Sprint(crowd), func(t *testing.T) {
+			t.Parallel()
+			simulate(t, func(t *testing.T, n *network) {
+				require.LessOrEqual(t, homecoming{work: 100 * time.Second, queue: 30 * time.Second, silent: 2, crowd: crowd}.play(t, n), 2*time.Minute)
+			})
 		})
 	}
 }
