@@ -1,7 +1,7 @@
 package phone
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -51,6 +51,8 @@ func (forgetful) Put(string, *tls.ClientSessionState)        {}
 type Browser struct {
 	*wire.Browser
 	tcp func(ctx context.Context, network, address string) (net.Conn, error)
+	// Tickets may be set before the first call, to those that an earlier browser was given.
+	Tickets *Tickets
 
 	mu     sync.Mutex
 	idle   map[protocol.PublicKey][]*conn
@@ -59,7 +61,7 @@ type Browser struct {
 
 // NewBrowser returns a browser with no connection open, like that of a wallet which was open when signal came back.
 func NewBrowser(tcp func(ctx context.Context, network, address string) (net.Conn, error)) *Browser {
-	b := &Browser{tcp: tcp, idle: map[protocol.PublicKey][]*conn{}}
+	b := &Browser{tcp: tcp, Tickets: new(Tickets), idle: map[protocol.PublicKey][]*conn{}}
 	b.Browser = wire.NewBrowser(b.carry, "")
 	return b
 }
@@ -101,10 +103,19 @@ func (b *Browser) carry(ctx context.Context, node protocol.Node, request []byte)
 	if err != nil {
 		return nil, err
 	}
-	secure := tls.Client(raw, config)
-	if err := secure.HandshakeContext(ctx); err != nil {
+	secure, err := b.secure(ctx, raw, address, config)
+	if err != nil {
 		raw.Close()
-		return nil, err
+		return nil, cmp.Or(ctx.Err(), err)
 	}
-	return (&conn{secure, bufio.NewReaderSize(secure, 512), address}).post(ctx, request, keep)
+	return newConn(raw, secure, address).post(ctx, request, keep)
+}
+
+func (b *Browser) secure(ctx context.Context, raw net.Conn, address string, config *tls.Config) (io.ReadWriter, error) {
+	if config.ClientSessionCache != (forgetful{}) { // the command line's port
+		secure := tls.Client(raw, config)
+		return secure, secure.HandshakeContext(ctx)
+	}
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	return shakeHands(raw, address, config, b.Tickets)
 }
