@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +19,8 @@ func (a Amount) String() string {
 	if a < 0 {
 		sign, units = "-", -units
 	}
-	return fmt.Sprintf("%s%d.%02d", sign, units/100, units%100)
+	var room [24]byte
+	return string(append(strconv.AppendUint(append(room[:0], sign...), units/100, 10), '.', '0'+byte(units%100/10), '0'+byte(units%10)))
 }
 
 // groupMarks may stand between the groups of a number's digits.

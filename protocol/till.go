@@ -13,7 +13,9 @@ const TillPrefix = "@till"
 
 // SplitTill takes such a reference apart. The till is 0 if it names none.
 func SplitTill(ref string) (note string, till DeviceID) {
-	if at := strings.LastIndex(" "+ref, " "+TillPrefix); at >= 0 {
+	if strings.IndexByte(ref, TillPrefix[0]) < 0 {
+		return ref, 0
+	} else if at := strings.LastIndex(" "+ref, " "+TillPrefix); at >= 0 {
 		if number, err := strconv.ParseUint(ref[at+len(TillPrefix):], 10, 32); err == nil && number != 0 {
 			return strings.TrimSpace(ref[:at]), DeviceID(number)
 		}
