@@ -104,8 +104,10 @@ func (d *Device) invoice(amount protocol.Amount) (string, error) {
 // made an invoice, so a spend that has it was made after the account was opened.
 // A guess must be tried on the payee in person, so 15 bits are enough.
 func tillTag(key []byte) string {
-	secret := protocol.HashOf(append([]byte("tallyline/1/till"), key...))
-	return base32.StdEncoding.EncodeToString(secret[:])[:sales.TagLength]
+	secret := protocol.HashOf(append(append(make([]byte, 0, 96), "tallyline/1/till"...), key...))
+	var letters [8]byte
+	base32.StdEncoding.Encode(letters[:], secret[:5])
+	return string(letters[:sales.TagLength])
 }
 
 // asked reports whether a reference comes from one of this device's invoices.

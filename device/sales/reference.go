@@ -19,13 +19,11 @@ import (
 
 // WithDue adds what is due and the round to a reference, and reports whether there was room.
 func WithDue(ref string, due protocol.Amount, round int) (string, bool) {
-	long := ref + "/" + due.String() + strings.Repeat("+", round)
-	short := ref + "~" + strconv.FormatInt(int64(round), 36) + strconv.FormatInt(int64(due), 36)
-	switch {
-	case due <= 0:
-	case len(long) <= protocol.MaxRefBytes:
+	if due <= 0 {
+		return ref, false
+	} else if long := ref + "/" + due.String() + strings.Repeat("+", round); len(long) <= protocol.MaxRefBytes {
 		return long, true
-	case len(short) <= protocol.MaxRefBytes && round < 36:
+	} else if short := ref + "~" + strconv.FormatInt(int64(round), 36) + strconv.FormatInt(int64(due), 36); len(short) <= protocol.MaxRefBytes && round < 36 {
 		return short, true
 	}
 	return ref, false
@@ -75,7 +73,8 @@ func NewRef(till protocol.DeviceID, heard protocol.Time, random uint32, tag stri
 	for i, n := refDigits-1, max(date, 0)<<refRandomBits|int64(random>>(32-refRandomBits)); i >= 0; i, n = i-1, n/refBase {
 		digits[i] = alphabet[n%refBase]
 	}
-	return "till-" + strconv.FormatUint(uint64(till), 10) + "-" + string(digits[:]) + tag
+	ref := append(strconv.AppendUint(append(make([]byte, 0, 32), "till-"...), uint64(till), 10), '-')
+	return string(append(append(ref, digits[:]...), tag...))
 }
 
 // TagLength is the length of a till's tag.

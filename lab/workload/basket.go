@@ -72,8 +72,11 @@ func (b *Basket) Payment(i int) Payment {
 }
 
 // Till draws the number of the payee's device that takes the ith payment's receipt.
-func (b *Basket) Till(i int) int {
-	first, payee := b.shops.plan.firstDevices(), b.payee(i)
+func (b *Basket) Till(i int) int { return b.TillAt(i, b.payee(i)) }
+
+// TillAt is Till for a caller that has drawn the payee.
+func (b *Basket) TillAt(i, payee int) int {
+	first := b.shops.plan.firstDevices()
 	if payee == Nobody {
 		return Nobody
 	}

@@ -22,7 +22,15 @@ func (d Draw) whole(u float64) int64 {
 		return int64(math.Floor(d.Lo))
 	}
 	// Rounding can carry a u just below 1 past Hi.
-	return int64(min(math.Floor(d.Lo+(d.Hi-d.Lo+1)*math.Pow(u, d.K)), math.Ceil(d.Hi)))
+	return int64(min(math.Floor(d.Lo+(d.Hi-d.Lo+1)*power(u, d.K)), math.Ceil(d.Hi)))
+}
+
+// power is math.Pow, to the last bit. Most amounts are squares, for which that is slow.
+func power(u, k float64) float64 {
+	if k == 2 {
+		return u * u
+	}
+	return math.Pow(u, k)
 }
 
 var errDraw = errors.New("a draw is a number, [lo, hi] or [lo, hi, k], with lo <= hi and k > 0")
