@@ -1,6 +1,7 @@
 package sales
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -103,7 +104,10 @@ func (t *Table) audienceOf(s *Sale) protocol.Audience {
 
 // ownAudience says whether this device is a till for staff. One that has not read its account cannot say.
 func (t *Table) ownAudience() protocol.Audience {
-	if t.audience == 0 { // it is wanted for each receipt, and the account is slow to decode
+	// It is wanted for each receipt, and the account is slow to decode. Both of the marks below end so, and are left out unless they are set.
+	if t.audience == 0 && t.HasHeard() && !bytes.Contains(t.store.Get([]byte{theAccount}), []byte(`_only"`)) {
+		t.audience = protocol.NotForStaff
+	} else if t.audience == 0 {
 		view := t.LastHeard().Account
 		if view == nil {
 			return protocol.Unsaid

@@ -52,6 +52,7 @@ type Table struct {
 	added  int    // rows, in this transaction
 	news   changes
 	buffer []byte
+	room   [2][160]byte // for opened and buffer to begin with, since a sync makes dozens of small transactions
 
 	audience protocol.Audience // see ownAudience
 	charges  charges
@@ -135,7 +136,7 @@ func Open(store ordered.Writer, c Context) *Table {
 	if c.MissedNews {
 		t.Behind = max(t.Behind, 1)
 	}
-	t.opened = codec.Append(nil, t.head.walk)
+	t.opened, t.buffer = codec.Append(t.room[0][:0], t.head.walk), t.room[1][:0]
 	if t.owner != c.Owner || t.Epoch > c.Roster.Epoch() {
 		ordered.Abort(fmt.Errorf("%w (they do not belong with its log)", ordered.ErrCorrupt))
 	}
@@ -165,7 +166,7 @@ func (t *Table) Touch() { t.opened = nil }
 // Close ends the work.
 func (t *Table) Close() {
 	t.tell()
-	if !t.recounted && !bytes.Equal(codec.Append(nil, t.head.walk), t.opened) { // Work that only reads must need no room on the disk.
+	if !t.recounted && !bytes.Equal(codec.Append(t.buffer[:0], t.head.walk), t.opened) { // Work that only reads must need no room on the disk.
 		t.recount()
 	}
 	if t.buffer = codec.Append(t.buffer[:0], t.head.walk); !bytes.Equal(t.buffer, t.opened) {
