@@ -2,15 +2,19 @@ package phone
 
 import (
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,14 +26,19 @@ import (
 type tapped struct {
 	net.Conn
 	up, down, spoil int
+	waited          time.Duration
 }
 
+func (c *tapped) wait(since time.Time) { c.waited += time.Since(since) }
+
 func (c *tapped) Write(b []byte) (int, error) {
+	defer c.wait(time.Now())
 	c.up += len(b)
 	return c.Conn.Write(b)
 }
 
 func (c *tapped) Read(b []byte) (int, error) {
+	defer c.wait(time.Now())
 	n, err := c.Conn.Read(b)
 	if at := c.spoil - c.down; c.spoil > 0 && 0 <= at && at < n {
 		b[at] ^= 1
@@ -112,4 +121,29 @@ func TestAHandshakeThatIsSpoiltOrWronglySignedFails(t *testing.T) {
 	e = newEcho(t, &tls.Config{Certificates: []tls.Certificate{wrong}})
 	_, err := shakeHands(e.dial(t), e.address, e.config, new(Tickets))
 	require.ErrorIs(t, err, rsa.ErrVerification)
+}
+
+// BenchmarkHandshake times the client's side of a connection and its first call, without its waits for the network.
+func BenchmarkHandshake(b *testing.B) {
+	key := fixture.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	template := new(x509.Certificate)
+	certificate := fixture.Must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
+	e, kept := newEcho(b, &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}}), new(Tickets)
+	run := func(name string, secure func(net.Conn) io.ReadWriter) {
+		b.Run(name, func(b *testing.B) {
+			var busy time.Duration
+			for b.Loop() {
+				raw, began := e.dial(b), time.Now()
+				fixture.Must(newConn(raw, secure(raw), e.address).post(b.Context(), nil, func(*conn) {})).Close()
+				busy += time.Since(began) - raw.waited
+				<-e.seen
+			}
+			b.ReportMetric(float64(busy.Microseconds())/float64(b.N), "client-µs")
+		})
+	}
+	run("standard", func(raw net.Conn) io.ReadWriter { return tls.Client(raw, e.config) })
+	run("own", func(raw net.Conn) io.ReadWriter {
+		return fixture.Must(shakeHands(raw, e.address, e.config, new(Tickets)))
+	})
+	run("resumed", func(raw net.Conn) io.ReadWriter { return fixture.Must(shakeHands(raw, e.address, e.config, kept)) })
 }
