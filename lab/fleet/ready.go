@@ -33,7 +33,7 @@ func firstSyncs(plan *workload.Plan) []time.Duration {
 // missing if it comes before the payer and the takers of all later entries. It hands in its highest numbers first, and others may
 // bring the rest meanwhile. One that is second in that race may yet win it. See journal/a-cheaper-lab.md for the odds.
 func likelyHandIns(takers []int, due []time.Duration, payer int) (places []int) {
-	const ifFirst, ifSecond = 32, 8 // how far back from the last entry
+	const ifFirst, ifSecond = 16, 4 // how far back from the last entry
 	first, second := due[payer], due[payer]
 	for i := len(takers) - 1; i >= max(0, len(takers)-ifFirst); i-- {
 		at := due[takers[i]]
