@@ -27,20 +27,28 @@ type Server struct {
 	alive   context.Context
 	stop    context.CancelFunc
 	workers *throttle.Workers
+	line    line
+	warned  *throttle.Limiter[string]
 }
 
-// NewServer makes a server for service, which lets new callers in a gap apart.
+// NewServer makes a server for service, which lets commands in a gap apart: see pace.go.
 func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Server {
 	s := &Server{service: service, door: door.ForDevices(), gap: gap, log: log}
+	s.line.turns, s.warned = throttle.NewQueue(1), throttle.NewLimiter[string](0)
 	s.alive, s.stop = context.WithCancel(context.Background())
 	s.workers = throttle.NewWorkers(s.alive)
 	return s
 }
 
 // Serve answers callers on listener until Close. With no TLS configuration it
-// speaks plain HTTP, which is for loopback or for use behind a proxy.
+// speaks plain HTTP, which is for loopback.
 func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
-	listener = &pacedListener{Listener: s.door.Listen(listener), gap: s.gap, refusing: s.Refusing}
+	paced := &pacedListener{Listener: s.door.Listen(listener), gap: s.gap, refusing: s.Refusing}
+	return s.serve(paced, config, paced)
+}
+
+// serve answers the connections of a door's listener, which pacedBy has let in unless it is nil.
+func (s *Server) serve(listener net.Listener, config *tls.Config, pacedBy *pacedListener) error {
 	defer listener.Close()
 	defer context.AfterFunc(s.alive, func() { listener.Close() })()
 	if config != nil {
@@ -54,7 +62,9 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 		place, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.workers.Go(s.newConn(place.(*door.Conn).Requests(config)).serve)
+			c := s.newConn(place.(*door.Conn).Requests(config))
+			c.entry.ticket.Store(pacedBy)
+			s.workers.Go(c.serve)
 		case s.alive.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -74,4 +84,4 @@ func (s *Server) Close() error {
 }
 
 // Queued returns how many callers are waiting to be let in.
-func (s *Server) Queued() int { return s.door.Queued() }
+func (s *Server) Queued() int { return s.door.Queued() + int(s.line.waiting.Load()) }

@@ -29,7 +29,7 @@ func wait(ctx context.Context, service Service, body []byte, caller *waiter) ([]
 	if err != nil {
 		return nil, err
 	}
-	if !caller.seated && advice.Word == client.NoSeat { // It will be away for a while, and descriptors may be short.
+	if !caller.seated && advice.Word == client.NoSeat && !placeOf(ctx).Proxied() { // It will be away for a while, and descriptors may be short.
 		caller.last = true
 	}
 	return wire.EncodeAdvice(advice), nil
@@ -61,6 +61,9 @@ func (w *waiter) Tell(advice client.Advice) bool {
 		if c.send(w.call, wire.Reply{Result: wire.EncodeAdvice(advice)}.Encode(), false) != nil || w.last {
 			c.stream.Place.Close()
 			return
+		}
+		if c.stream.Place.Proxied() {
+			c.stream.Place.Idle()
 		}
 		c.serve()
 	})

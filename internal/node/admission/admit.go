@@ -70,7 +70,7 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *Payee) (r *Requ
 	var tip uint64
 	var head protocol.Hash
 	cuts := false
-	a.Replica.Look(func(l *ledger.Ledger) {
+	look := func(l *ledger.Ledger) {
 		if payee != nil && !l.Lacks(command.HandIn) {
 			err = errNothingNew
 		} else {
@@ -80,7 +80,15 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *Payee) (r *Requ
 		if cuts = err == nil && from.effect == ledger.Changes && (command.Sync != nil || payee != nil && l.Confirms(command)); cuts {
 			tip, head = l.EndOf(command.Device)
 		}
-	})
+	}
+	waited := false
+	if a.Replica.Look(look); err == nil {
+		waited, err = awaitPace(ctx, from)
+	}
+	if waited { // Another node may have had it confirmed meanwhile.
+		arrived = time.Now()
+		a.Replica.Look(look)
+	}
 	if err != nil {
 		return nil, false, err
 	}

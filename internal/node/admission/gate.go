@@ -2,6 +2,7 @@
 // first, and all else waits where that costs least, until the one measure, Gate.Load, shows room for it.
 //
 //	new callers               in the kernel's queue   as fast as the node finishes commands
+//	other callers' commands   on their connections    at the same pace
 //	look-ups                  on their connections    fewer cores as the node fills
 //	hand-ins                  on their devices        as the Room has it: what refills leave, but never nothing
 //
@@ -47,6 +48,10 @@ const (
 	slowTurn = 250 * time.Millisecond
 	// turnPatience is how long a member's query waits for its turn. Its caller must still be there when it is answered.
 	turnPatience = 5 * time.Second
+	// pacePatience is how long a command waits on its connection to be let in. It must be answered within a proxy's minute.
+	pacePatience = 30 * time.Second
+	// staleAfter is how long it may wait there before the ledger is asked about it again.
+	staleAfter = time.Millisecond
 )
 
 // Costs are measured in time. An allowance is one second of cost for each second that passes, and up to runAhead can be used at once.
@@ -118,6 +123,17 @@ func NewGate() *Gate {
 // proved an account, so it takes turns by network, address and connection.
 func (g *Gate) Check(ctx context.Context, priority throttle.Priority, verify func()) error {
 	return g.Queue.Do(ctx, priority, append(api.Caller(ctx), "strangers"), verify)
+}
+
+// awaitPace holds back a command that will add to the load, and reports whether it had to wait.
+func awaitPace(ctx context.Context, from sender) (waited bool, err error) {
+	began := time.Now()
+	if from.handIn || from.idle() {
+		return false, nil
+	} else if api.AwaitPace(ctx, from, pacePatience) != nil {
+		return false, cmp.Or[error](ctx.Err(), ErrBusy)
+	}
+	return time.Since(began) > staleAfter, nil
 }
 
 // LookUp runs work, which answers a query signed by key, in the turn of its groups. Stewards read whole books, so they

@@ -6,6 +6,7 @@
 //	card.json     its name, public keys and addresses
 //	charter.json  the ledger's founding charter
 //	peers.json    the committee that it last took part in
+//	proxies.pem   the certificate that it shows to its proxies, if it has any
 //	data/         everything else
 package home
 
@@ -36,6 +37,9 @@ type Config struct {
 	Listen Listen `json:"listen"`
 	// WebCertificate is for Listen.Web.
 	WebCertificate WebCertificate `json:"web_certificate,omitzero"`
+	// TrustedProxies may call Listen.Proxy, and are believed about who their callers are. A proxy takes handshakes off the
+	// node (journal/proxies.md). There is none by default, since it is one more machine to keep. Add some if the node is short of CPU.
+	TrustedProxies []Network `json:"trusted_proxies,omitempty"`
 	// Dial maps a peer's address in the charter to the one to use instead,
 	// such as a private network's or a tunnel's.
 	// It is empty since the charter's addresses usually serve. Set it if this node cannot reach
@@ -54,10 +58,11 @@ type Config struct {
 
 // Listen is where a node listens, each as host:port.
 type Listen struct {
-	API   string `json:"api"`           // devices, over TLS pinned to the node's key
-	Web   string `json:"web,omitempty"` // browsers
-	Peer  string `json:"peer"`          // the other nodes
-	Admin string `json:"admin"`         // health, metrics and profiles; keep it private
+	API   string `json:"api"`             // devices, over TLS pinned to the node's key
+	Web   string `json:"web,omitempty"`   // browsers
+	Proxy string `json:"proxy,omitempty"` // the operator's proxies, which browsers call instead
+	Peer  string `json:"peer"`            // the other nodes
+	Admin string `json:"admin"`           // health, metrics and profiles; keep it private
 }
 
 // CannotListen is the error of an address that is taken, or not this machine's.

@@ -1,7 +1,7 @@
 package home
 
 // WebCertificate says where the certificate for browsers comes from: two files, or an ACME
-// authority. With neither, the web port speaks plain HTTP, for loopback or for use behind a proxy.
+// authority. With neither, the web port speaks plain HTTP, which is for loopback.
 // Browsers need one to reach the node from a public wallet. There is none by default, since only the operator can get one.
 // Set it on any public node that has no proxy. Its gain was not measured; journal/bugs.md has the one trial of ACME.
 type WebCertificate struct {

@@ -76,12 +76,15 @@ type Door struct {
 
 	turns *throttle.Queue
 	pace  *throttle.Limiter[*Door]
+	// unproved is each address's allowance for requests that come through a proxy and prove no key.
+	unproved *throttle.Limiter[netip.Prefix]
 
 	mu       sync.Mutex
 	conns    []*Conn
 	seats    list.List  // of *Conn: see seat.go
 	risen    int        // how many of conns have had a seat
 	kept     keptPlaces // among conns, and beyond the limit: see kept.go
+	pool     pool       // likewise: see proxy.go
 	ports    []net.Listener
 	networks map[netip.Prefix]*network
 	held     int    // of memory
@@ -103,10 +106,11 @@ func ForDevices() *Door { return forDevices(maxFiles()) }
 // forDevices has fewer places if the process has few descriptors, since a node that cannot open a file stops.
 func forDevices(files int) *Door {
 	d := newDoor(maxConnections, sourceShare, ownBodyBytes, connectionGrace)
-	d.kept.limit = maxKept
+	d.kept.limit, d.pool.limit = maxKept, maxPooled
 	if d.memory, d.files = maxMemory, files-spareFiles; files > 0 {
 		d.limit = min(maxConnections, max(d.files, files/2))
 		d.kept.limit = min(maxKept, d.files-d.limit)
+		d.pool.limit = min(maxPooled, d.files-d.limit-d.kept.limit)
 	}
 	return d
 }
@@ -122,18 +126,20 @@ func newDoor(limit, share, bodyBytes int, grace time.Duration) *Door {
 	return &Door{
 		limit: limit, share: share, memory: limit * bodyBytes, bodyBytes: bodyBytes, grace: grace, networks: map[netip.Prefix]*network{},
 		kept:  keptPlaces{syncedAt: map[uint32]netip.Prefix{}, devices: map[netip.Prefix]int{}},
-		turns: throttle.NewQueue(1), pace: throttle.NewLimiter[*Door](time.Second),
+		turns: throttle.NewQueue(1), pace: throttle.NewLimiter[*Door](time.Second), unproved: throttle.NewLimiter[netip.Prefix](time.Second),
 	}
 }
 
 // Listen brings one port's callers through the door.
-func (d *Door) Listen(port net.Listener) net.Listener {
+func (d *Door) Listen(port net.Listener) net.Listener { return d.listen(port, nil) }
+
+func (d *Door) listen(port net.Listener, isProxy func(netip.Addr) bool) net.Listener {
 	LimitQueue(port)
 	limitUnread(port, queuedUnread)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.ports = append(d.ports, port)
-	return listener{port, d}
+	return listener{port, d, isProxy}
 }
 
 // Queued returns how many callers wait in the kernel's queues, where the system tells.
@@ -149,7 +155,8 @@ func (d *Door) Queued() (callers int) {
 
 type listener struct {
 	net.Listener
-	door *Door
+	door    *Door
+	isProxy func(netip.Addr) bool // nil unless the port is for proxies
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -158,7 +165,9 @@ func (l listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c := l.door.Admit(raw); c != nil {
+		if l.isProxy != nil && !l.isProxy(AddressOf(raw)) {
+			raw.Close()
+		} else if c := l.door.admit(raw, l.isProxy != nil); c != nil {
 			limitUnread(raw, admittedUnread)
 			// Yielding lets all the node's other work run once for each caller that is accepted. Otherwise a crowd puts thousands
 			// of handshakes in the scheduler's queue, each vote waits behind them all, and no block is made.
@@ -169,14 +178,16 @@ func (l listener) Accept() (net.Conn, error) {
 }
 
 // Admit lets a caller in, or closes it and returns nil.
-func (d *Door) Admit(raw net.Conn) *Conn {
+func (d *Door) Admit(raw net.Conn) *Conn { return d.admit(raw, false) }
+
+func (d *Door) admit(raw net.Conn, proxied bool) *Conn {
 	// In a crowd, most who have waited in the queue were served by another node meanwhile.
 	if gone(raw) {
 		raw.Close()
 		return nil
 	}
 	LimitUnsent(raw)
-	c, closing := d.enter(raw)
+	c, closing := d.enter(raw, proxied)
 	if closing != nil {
 		closing.Conn.Close()
 	}
@@ -205,12 +216,15 @@ func networksOf(address netip.Addr) (networks [len(networkSizes)]netip.Prefix) {
 }
 
 // enter counts a caller in, and returns the connection to close: nil, another one, or the caller itself.
-func (d *Door) enter(raw net.Conn) (c, closing *Conn) {
+func (d *Door) enter(raw net.Conn, proxied bool) (c, closing *Conn) {
 	now := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.entered++
-	c = &Conn{Conn: raw, door: d, number: d.entered, earned: handshakeBytes, paidUntil: now.Add(d.grace)}
+	c = &Conn{Conn: raw, door: d, proxied: proxied}
+	if !proxied {
+		c.address = AddressOf(raw)
+	}
+	c.begin(now)
 	c.mayRead.Store(math.MaxInt64)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c, d.occupy(c, now)
@@ -218,8 +232,18 @@ func (d *Door) enter(raw net.Conn) (c, closing *Conn) {
 
 // occupy gives a connection a place, and returns the one that it has removed to make room, if any. That may be the same one.
 func (d *Door) occupy(c *Conn, now time.Time) (closing *Conn) {
-	c.index, d.held = len(d.conns), d.held+c.memory()
-	for i, prefix := range networksOf(AddressOf(c.Conn)) {
+	d.add(c)
+	if closing = d.displacedBy(c, now); closing != nil {
+		d.remove(closing)
+	}
+	return closing
+}
+
+func (d *Door) add(c *Conn) {
+	if c.index, d.held = len(d.conns), d.held+c.memory(); c.pooled() {
+		d.pool.open++
+	}
+	for i, prefix := range networksOf(c.address) {
 		if d.networks[prefix] == nil {
 			d.networks[prefix] = &network{prefix: prefix, share: networkSizes[i].shares * d.share}
 		}
@@ -227,7 +251,11 @@ func (d *Door) occupy(c *Conn, now time.Time) (closing *Conn) {
 		c.networks[i].open++
 	}
 	d.conns = append(d.conns, c)
-	if len(d.conns)-len(d.kept.conns) > d.limit {
+}
+
+// displacedBy returns the connection that must go now that another has been added: nil, another one, or the newcomer.
+func (d *Door) displacedBy(c *Conn, now time.Time) (closing *Conn) {
+	if len(d.conns)-len(d.kept.conns)-min(d.pool.open, d.pool.limit) > d.limit {
 		if closing = d.makesWayFor(c, now); closing == c {
 			closing = d.kept.offer(c, now)
 		}
@@ -237,9 +265,6 @@ func (d *Door) occupy(c *Conn, now time.Time) (closing *Conn) {
 			closing = d.unseat(now)
 		}
 	}
-	if closing != nil {
-		d.remove(closing)
-	}
 	return closing
 }
 
@@ -248,7 +273,7 @@ func (d *Door) makesWayFor(newcomer *Conn, now time.Time) *Conn {
 	start := rand.IntN(len(d.conns))
 	for i := range min(sampleSize, len(d.conns)) {
 		c := d.conns[(start+i)%len(d.conns)]
-		if c != newcomer && !c.kept && c.yieldsTo(newcomer, now) && c.goesBefore(worst, now) {
+		if c != newcomer && !c.kept && !d.pool.shelters(c) && c.yieldsTo(newcomer, now) && c.goesBefore(worst, now) {
 			worst = c
 		}
 	}
@@ -274,6 +299,9 @@ func (d *Door) vacate(c *Conn) {
 	if d.held -= c.memory(); c.risen {
 		d.risen--
 	}
+	if c.pooled() {
+		d.pool.open--
+	}
 	if c.kept {
 		c.kept, d.kept.conns = false, slices.DeleteFunc(d.kept.conns, func(other *Conn) bool { return other == c })
 	}
@@ -292,6 +320,8 @@ func (d *Door) vacate(c *Conn) {
 type Conn struct {
 	net.Conn
 	door      *Door
+	proxied   bool          // it is a trusted proxy's, and carries one caller's request after another
+	address   netip.Addr    // the caller's; a proxy's connection has none between requests
 	index     int           // in door.conns
 	seat      *list.Element // in door.seats, while it has no place
 	risen     bool          // it came to its place from a seat
@@ -301,6 +331,7 @@ type Conn struct {
 	held      int    // bytes of bodies
 	parsed    int    // what is kept of a greeting or of headers
 	buffers   int    // what TLS has grown its buffers to
+	received  int    // from this caller, beneath TLS
 	earned    int    // bytes that will pay when the node sends them
 	paidUntil time.Time
 	// Requests that have reached the node, and those that it has answered.
@@ -315,6 +346,13 @@ type Conn struct {
 	cancel context.CancelFunc
 }
 
+// begin gives the connection the standing of a caller that has just arrived.
+func (c *Conn) begin(now time.Time) {
+	c.door.entered++
+	c.number, c.earned, c.paidUntil = c.door.entered, handshakeBytes, now.Add(c.door.grace)
+	c.arrived, c.answered, c.unproved, c.received, c.excusedUntil = 0, 0, 0, 0, time.Time{}
+}
+
 // stalled reports whether the caller has stopped making progress. It is not stalled while the node works on its first
 // request. Later requests give no such excuse, since a caller could always keep one under way.
 func (c *Conn) stalled(now time.Time) bool {
@@ -327,6 +365,9 @@ func (c *Conn) awaitsFirstAnswer(now time.Time) bool {
 
 // crowding is how many times its share the fullest of the caller's networks has.
 func (c *Conn) crowding() (most float64) {
+	if c.pooled() {
+		return 0
+	}
 	for _, n := range c.networks {
 		most = max(most, float64(n.open)/float64(n.share))
 	}
@@ -337,7 +378,9 @@ func (c *Conn) yieldsTo(other *Conn, now time.Time) bool {
 	return c.stalled(now) && !(c.door.shortStay && other.outnumbers(c)) || c.outnumbers(other)
 }
 
-func (c *Conn) outnumbers(other *Conn) bool { return c.crowding() > max(1, 2*other.crowding()) }
+func (c *Conn) outnumbers(other *Conn) bool {
+	return !other.pooled() && c.crowding() > max(1, 2*other.crowding())
+}
 
 // goesBefore is the order in which connections are closed. other may be nil.
 func (c *Conn) goesBefore(other *Conn, now time.Time) bool {
@@ -447,6 +490,10 @@ func (c *Conn) CanWait() { c.update(func(now time.Time) { c.excusedUntil = now.A
 // Idle is called between requests. After a sync it cancels the time that the connection has in hand. If the connection's requests
 // prove no key, Idle also waits for its next turn.
 func (c *Conn) Idle() {
+	if c.proxied {
+		c.update(c.rejoinPool)
+		return
+	}
 	mustWait := false
 	c.update(func(now time.Time) {
 		if c.answered > 0 && !c.isMidSync() {
@@ -491,6 +538,8 @@ func (c *Conn) update(change func(now time.Time)) {
 
 // Names are whom a request came from, for taking turns: its connection, and then each of the networks around it.
 func (c *Conn) Names() []any {
+	c.door.mu.Lock()
+	defer c.door.mu.Unlock()
 	names := []any{c}
 	for _, n := range c.networks {
 		if n.prefix.IsValid() {

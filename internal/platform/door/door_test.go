@@ -31,7 +31,7 @@ func (f from) Close() error                { return nil }
 
 // knock brings a caller to a door. If it is turned away, it is gone.
 func knock(d *Door, address string) *Conn {
-	c, _ := d.enter(from{address: address})
+	c, _ := d.enter(from{address: address}, false)
 	return c
 }
 

@@ -134,7 +134,8 @@ type beneathTLS struct {
 func (b beneathTLS) Read(p []byte) (int, error) {
 	n, err := b.Conn.Read(p)
 	b.charge(func() {
-		if b.buffers = min(b.buffers+bufferWeight*n, maxBuffers); !b.stream.greeted {
+		b.received = min(b.received+n, maxBuffers)
+		if b.buffers = min(max(b.buffers, bufferWeight*b.received), maxBuffers); !b.stream.greeted {
 			b.parsed += parsedWeight * n
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"math/big"
 	"time"
@@ -20,17 +21,20 @@ import (
 var ErrWrongKey = errors.New("the other end does not hold the key that the charter names")
 
 // Server returns the configuration of a listener that proves it holds key.
-func Server(key ed25519.PrivateKey) (*tls.Config, error) {
-	template := &x509.Certificate{
-		SerialNumber: big.NewInt(1),
-		NotBefore:    time.Unix(0, 0),
-		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
-	}
+func Server(key ed25519.PrivateKey) (*tls.Config, error) { return serve(key, base(), &x509.Certificate{}) }
+
+// Named is Server for other programs, which pin the whole certificate and must find a name in it. The
+// same key always has the same certificate. They keep their connections, so the hybrid key exchange costs little.
+func Named(key ed25519.PrivateKey, name string) (*tls.Config, error) {
+	return serve(key, &tls.Config{MinVersion: tls.VersionTLS13}, &x509.Certificate{Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}})
+}
+
+func serve(key ed25519.PrivateKey, config *tls.Config, template *x509.Certificate) (*tls.Config, error) {
+	template.SerialNumber, template.NotBefore, template.NotAfter = big.NewInt(1), time.Unix(0, 0), time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, err
 	}
-	config := base()
 	config.Certificates = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}
 	return config, nil
 }
