@@ -39,12 +39,13 @@ type Options struct {
 	Levy protocol.Levy
 	// Self is the path of tallyline-lab, and NodeBinary of tallyline-node.
 	Self, NodeBinary string
-	// NodeRTT, FarNodes, NodeMbits, Levy, Processes, RealReceipts and Keep are off by default. Their flags
+	// NodeRTT, FarNodes, NodeMbits, Proxy, Levy, Processes, RealReceipts and Keep are off by default. Their flags
 	// in cmd/tallyline-lab say what each gains, why it is off and when to turn it on.
 	NodeRTT   time.Duration
 	FarNodes  []int
 	NodeMbits float64
 	NodeCores uint // 0 chooses
+	Proxy     string
 	// Workers is how many processes share the devices; 0 chooses. With
 	// Processes, each device that acts after time 0 has a process and files of its own.
 	Workers   int
@@ -113,7 +114,7 @@ func (t *trial) start(ctx context.Context) (err error) {
 	t.Log.Info("starting the committee", "nodes", t.Plan.Nodes, "dir", t.dir)
 	t.rig, err = rig.Start(ctx, rig.Spec{
 		Dir: t.dir, Plan: t.Plan, NodeBinary: t.NodeBinary, Log: t.Log,
-		NodeRTT: t.NodeRTT, FarNodes: t.FarNodes, NodeMbits: t.NodeMbits, NodeCores: t.NodeCores,
+		NodeRTT: t.NodeRTT, FarNodes: t.FarNodes, NodeMbits: t.NodeMbits, NodeCores: t.NodeCores, Proxy: t.Proxy,
 		LiarCommand: []string{t.Self, "liar"}, AbuserCommand: []string{t.Self, "abuser"},
 	})
 	if err == nil {

@@ -14,6 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/lab"
+	"ferrowmere.coop/tallyline/lab/proxy"
 	"ferrowmere.coop/tallyline/lab/report"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
@@ -92,6 +93,9 @@ func (f *machineFlags) addTo(cmd *cobra.Command) {
 	flags.IntSliceVar(&o.FarNodes, "far-nodes", nil, "add --node-rtt only to the links of these nodes")
 	flags.Float64Var(&o.NodeMbits, "node-mbit", 0, "cap what each node sends to the others, in Mbit/s")
 	flags.UintVar(&o.NodeCores, "node-cores", 0, "how many cores each node may use at once (default: a seventh of this machine's, and at least 2)")
+	// --proxy takes handshakes off the nodes, and tests them behind the configurations in deploy/. It is off since nodes have no proxy by
+	// default, and on one machine it saves no CPU in all. Set it after a change to how callers get in (journal/proxies.md).
+	flags.StringVar(&o.Proxy, "proxy", "", "put this `program` in front of each node: nginx or haproxy")
 	flags.StringVar(&o.NodeBinary, "node-binary", "", "the tallyline-node to test (default: the one beside this program, or on the PATH)")
 	flags.StringVar(&o.Dir, "dir", "", "where to make the run's folder (default: the temporary folder)")
 	// --keep leaves the nodes' disks and the record to be examined. It is off so that good runs do not fill the disk.
@@ -104,6 +108,9 @@ func (f *machineFlags) resolve() (o lab.Options, err error) {
 	o = f.options
 	if slices.ContainsFunc(o.FarNodes, func(node int) bool { return node < 0 || node >= f.nodes || o.NodeRTT <= 0 }) {
 		return o, cli.Usagef("--far-nodes takes numbers from 0 to %d, and needs --node-rtt", f.nodes-1)
+	}
+	if o.Proxy != "" && !slices.Contains(proxy.Programs, o.Proxy) {
+		return o, cli.Usagef("--proxy takes nginx or haproxy")
 	}
 	if o.Self, err = os.Executable(); err != nil {
 		return o, err

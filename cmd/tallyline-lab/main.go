@@ -12,7 +12,7 @@ import (
 
 func main() {
 	cli.Main(cli.Group("tallyline-lab", "Load a committee, break it, and check that it kept its promises",
-		runCommand(), soakCommand(), marketCommand(), tradeCommand(), traceCommand(), enrolCommand(), gatherCommand(), shardCommand(), checkCommand(), liarCommand(), abuserCommand()))
+		runCommand(), soakCommand(), marketCommand(), tradeCommand(), traceCommand(), enrolCommand(), gatherCommand(), shardCommand(), checkCommand(), proxyCommand(), liarCommand(), abuserCommand()))
 }
 
 // progress says on the standard error stream what a long command is doing.

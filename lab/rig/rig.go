@@ -40,7 +40,9 @@ type Spec struct {
 	NodeMbits float64
 	// NodeCores, if not zero, is each node's GOMAXPROCS.
 	NodeCores uint
-	Log       *slog.Logger
+	// Proxy, if set, is the program to put in front of each node: see package proxy, and its flag in cmd/tallyline-lab.
+	Proxy string
+	Log   *slog.Logger
 }
 
 // A Rig is a running committee. Its nodes keep their numbers, even when replaced.
@@ -54,6 +56,9 @@ type Rig struct {
 	transport *dial.Transport
 	open      context.Context // ends at Close
 	shut      func()
+
+	fronts            map[*local.Node]*front
+	releaseProxyPorts func()
 
 	carriedBefore int64 // by the wires, until time 0
 
@@ -112,6 +117,11 @@ func (r *Rig) start(ctx context.Context) error {
 	if err := r.certify(); err != nil {
 		return err
 	}
+	if r.spec.Proxy != "" {
+		if err := r.startProxies(ctx); err != nil {
+			return err
+		}
+	}
 	r.castLiars()
 	occupants = append(occupants, newcomers...)
 	for _, o := range occupants {
@@ -168,6 +178,7 @@ func (r *Rig) layWires(occupants []occupant) error {
 func (r *Rig) Close() {
 	r.shut()
 	_ = r.each(r.seats, func(s *seat) error { s.stop((*local.Node).Kill); return nil })
+	r.closeProxies()
 	r.Committee.Close()
 	r.transport.Close()
 	for _, wire := range r.wires {
@@ -233,6 +244,9 @@ func (r *Rig) Prepare() error {
 		return err
 	}
 	r.carriedBefore = r.Carried()
+	for _, f := range r.fronts {
+		f.cpuBefore = f.CPU()
+	}
 	return r.each(r.seats, func(s *seat) error { s.resetUsage(); return nil })
 }
 
@@ -247,7 +261,11 @@ func (r *Rig) Carried() (bytes int64) {
 // Usage says what each node has used since Prepare.
 func (r *Rig) Usage() (nodes []report.Node) {
 	for _, s := range r.seats {
-		nodes = append(nodes, s.usage())
+		used := s.usage()
+		if node, _ := s.holder(); r.fronts[node] != nil {
+			used.ProxyCPU = report.Round(r.fronts[node].CPU() - r.fronts[node].cpuBefore)
+		}
+		nodes = append(nodes, used)
 	}
 	return nodes
 }
@@ -260,6 +278,9 @@ func (r *Rig) Deaths() (deaths []string) {
 		deaths = append(deaths, s.deaths...)
 		if line := s.node.Panicked(); line != "" {
 			deaths = append(deaths, fmt.Sprintf("node %d logged %s", s.number, line))
+		}
+		if f := r.fronts[s.node]; f != nil && f.Err() != nil {
+			deaths = append(deaths, fmt.Sprintf("in front of node %d, %v", s.number, f.Err()))
 		}
 		s.mu.Unlock()
 	}

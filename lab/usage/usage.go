@@ -32,6 +32,19 @@ func Of(pid int) Process {
 	return p
 }
 
+// Children lists the processes that a process has started.
+func Children(pid int) (children []int) {
+	all, _ := os.ReadDir("/proc")
+	for _, entry := range all {
+		// After the program's name, the second field is its parent.
+		stat := read("/proc/" + entry.Name() + "/stat")
+		if fields := strings.Fields(stat[strings.LastIndex(stat, ")")+1:]); len(fields) > 1 && number(fields[1]) == int64(pid) && number(entry.Name()) > 0 {
+			children = append(children, int(number(entry.Name())))
+		}
+	}
+	return children
+}
+
 // Starved is how long a process's threads have been ready to run with no processor free, in all.
 func Starved(pid int) (total time.Duration) {
 	tasks := fmt.Sprintf("/proc/%d/task/", pid)

@@ -17,6 +17,7 @@ import (
 // shipped are the files that go out as they are. Those in deploy/ are named one by one, since a password may lie beside them.
 var shipped = strings.Fields(`LICENSE README.md CHANGELOG.md SECURITY.md docs/*.md docs/images/*.png
 	deploy/setup deploy/tallyline-node.service deploy/tallyline-mirror.service deploy/sysctl.conf deploy/Dockerfile deploy/compose.yml
+	deploy/nginx.conf deploy/haproxy.cfg
 	deploy/prometheus.yml deploy/alerts.yml deploy/alertmanager.yml deploy/dashboard.json`)
 
 // documents reads the shipped files, by path.
