@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/internal/testkit/timing"
 	"ferrowmere.coop/tallyline/lab"
+	"ferrowmere.coop/tallyline/lab/proxy"
 	"ferrowmere.coop/tallyline/lab/report"
 )
 
@@ -127,6 +129,22 @@ func TestTheReportShowsThatEachFaultHappened(t *testing.T) {
 		t.Errorf("no sync waited for the partition to end: %+v", r.Wait)
 	}
 	expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
+}
+
+func TestLong_BehindAProxyNodesFailAndEveryPromiseIsKept(t *testing.T) {
+	t.Parallel()
+	for _, program := range proxy.Programs {
+		t.Run(program, func(t *testing.T) {
+			testbin.Need(t, program, "/usr/sbin/"+program)
+			takeTurn(t)
+			var r report.Report
+			call(t, 0, &r, "run", "testdata/faults.json", "--proxy", program)
+			expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
+			if len(r.Faults) < 4 || !slices.ContainsFunc(r.Nodes, func(n report.Node) bool { return n.ProxyCPU > 0 }) {
+				t.Errorf("faults %+v, nodes %+v", r.Faults, r.Nodes)
+			}
+		})
+	}
 }
 
 func TestLong_TheStewardsRecoverWithALossAndThenWithoutOne(t *testing.T) {

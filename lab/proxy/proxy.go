@@ -49,7 +49,7 @@ func Find(program string) (string, error) {
 
 // configure returns the shipped configuration with the spec's changes, and the arguments that run it from a file.
 func (s Spec) configure(file string) (text string, args []string, err error) {
-	changes := []string{"10.0.0.2:7404", s.Node, "/etc/ssl/tallyline/web.pem", s.WebCertificate, "/etc/ssl/tallyline/proxies.pem", s.NodeCertificate}
+	changes := []string{"10.0.0.2:7405", s.Node, "/etc/ssl/tallyline/web.pem", s.WebCertificate, "/etc/ssl/tallyline/proxies.pem", s.NodeCertificate}
 	if s.SharedAddresses {
 		changes = append(changes, " 2048", " 65535")
 	}
