@@ -63,6 +63,9 @@ func (s Spec) configure(file string) (text string, args []string, err error) {
 		if s.Cores > 0 {
 			changes = append(changes, "worker_processes auto", fmt.Sprint("worker_processes ", s.Cores))
 		}
+		if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil && files.Max < 65536 { // or it would keep the soft limit
+			changes = append(changes, "nofile 65536", fmt.Sprint("nofile ", files.Max))
+		}
 		text, args = deploy.Nginx, []string{"-p", filepath.Dir(file), "-e", "stderr", "-g", "daemon off;", "-c", file}
 	case "haproxy":
 		changes = append(changes, "user haproxy", "", "group haproxy", "", ":443,:::443 v6only", s.Listen)
