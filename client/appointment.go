@@ -13,16 +13,21 @@ const (
 	// comeBackAfter is how long, on average, a device waits to ask again about receipts that it has handed in.
 	comeBackAfter = 15 * time.Second
 	// A node's time is kept within bounds, so that a liar can neither keep a device away nor send a crowd at the others.
-	// The upper one is firstLongestAway, and doubles after each of the first two visits at which the device is put off. A slow
-	// refill shows the device a crowd, since no liar can hold that up for long, so the bound gains awayPerWait times the wait.
+	// The upper one is firstLongestAway, and doubles after each of the first two visits at which the device is put off.
 	leastAway, firstLongestAway, LongestRushWait = time.Second, 8 * time.Second, 48 * time.Second
-	awayPerWait                                  = 10
+	// It is longer in a crowd, whose returns could fill the nodes. It gains awayPerCommand for each command in the block of the
+	// device's refill, and awayPerWait times what that refill took beyond the needs of the line.
+	awayPerCommand, awayPerWait = 100 * time.Millisecond, 10
+	// Until an honest node is known to be among those that had no room, the device is back within liarsHold of its first visit.
+	liarsHold = 85 * time.Second
 )
 
 // An Appointment is a device's plan to come back for its receipts. Give it to Await, and then to the next Exchange. Any client will do for either.
 type Appointment struct {
 	at      time.Time
-	putOffs int // visits in a row that ended for want of room
+	putOffs int           // visits in a row that ended for want of room
+	first   time.Time     // when the first of them began
+	crowd   time.Duration // what the signs of a crowd add to the time away
 	deniers []protocol.Node
 
 	node   protocol.Node
@@ -34,17 +39,21 @@ type Appointment struct {
 // PutOff reports whether the nodes had no room for the device's receipts. Otherwise it has handed them in, and they have yet to settle.
 func (a *Appointment) PutOff() bool { return a != nil && a.putOffs > 0 }
 
-// appoint plans the next visit.
-func (c *Client) appoint(x *exchange) (*Appointment, time.Duration) {
+// appoint plans the visit after one that began at some time.
+func (c *Client) appoint(x *exchange, began time.Time) (*Appointment, time.Duration) {
 	if x.Waiting == 0 {
 		return nil, 0
 	}
 	a, wait := &Appointment{refill: x.refill}, c.between(comeBackAfter/2, comeBackAfter*3/2)
 	if len(x.missing) > 0 && x.room.denies() {
-		if a.deniers = x.deniers; x.plan.Keeps != nil {
-			a.putOffs = x.plan.Keeps.putOffs
+		a.deniers, a.first, a.crowd = x.deniers, began, awayPerCommand*time.Duration(x.inBlock)+awayPerWait*max(x.waited-2*c.options.Handshake, 0)
+		if last := x.plan.Keeps; last.PutOff() {
+			a.putOffs, a.first, a.crowd = last.putOffs, last.first, max(a.crowd, last.crowd)
 		}
-		longest := min(firstLongestAway<<min(a.putOffs, 2)+awayPerWait*x.waited, LongestRushWait)
+		longest := min(firstLongestAway<<min(a.putOffs, 2)+a.crowd, LongestRushWait)
+		if !x.isShortOfRoom() {
+			longest = min(longest, max(liarsHold-time.Since(a.first), 2*leastAway))
+		}
 		if a.putOffs++; x.room.ComeBack > longest {
 			wait = c.between(longest*3/4, longest)
 		} else {

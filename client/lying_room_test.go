@@ -221,3 +221,32 @@ func TestALiarThatIsSlowOverAReturnsRefillEarnsNoLongerWait(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoLiarsWhoPassARefillOffAsOneOfACrowdHoldAShopUpFor110SecondsAtMost(t *testing.T) {
+	slowly := func(delay time.Duration, rounds int) lie {
+		return func(r request) manner {
+			if r.isSync {
+				return manner{}
+			} else if rounds--; rounds < 0 {
+				return manner{delay: delay, room: full.room}
+			}
+			return manner{delay: delay, room: &Room{Take: 4}}
+		}
+	}
+	for _, first := range []int{0, 17} {
+		for second := range 4 {
+			simulate(t, func(t *testing.T, n *network) {
+				o := newOutage(n, false).sellTo(118)
+				n.rush()
+				n.set(roomy, all...)
+				n.Pad(500)
+				o.meets(slowly(900*ms, first), slowly(7900*ms, second))
+				o.luck = func(n int64) int64 { return n - 1 } // so that each wait is the longest
+				began := time.Now()
+				r, _ := o.settle()
+				require.Len(t, r.Paid, 120)
+				require.Less(t, time.Since(began), promisedDelay)
+			})
+		}
+	}
+}

@@ -231,7 +231,7 @@ func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protoco
 		}
 		f := a.Confirmation
 		verdict := f.Result.Code
-		if f.Result.Standing == nil && verdict != protocol.OK {
+		if x.inBlock = 1<<len(f.Path.Siblings) - 1; f.Result.Standing == nil && verdict != protocol.OK {
 			return Synced{}, nil, verdict.Err()
 		} else if err := x.heedLostPause(); err != nil {
 			return Synced{}, nil, err

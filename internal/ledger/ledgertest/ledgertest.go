@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"log"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -52,6 +53,7 @@ type Committee struct {
 	now      time.Time
 	latest   protocol.Certificate // with no votes until someone asks for it
 	history  history
+	padding  int
 }
 
 // NewKey draws a key at random.
@@ -192,6 +194,13 @@ func (c *Committee) Submit(command []byte) (*protocol.Confirmation, error) {
 	return c.submit(command, false)
 }
 
+// Pad has each later sync followed by so many copies, so that its block is as large as a crowd's.
+func (c *Committee) Pad(copies int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.padding = copies
+}
+
 // HandIn takes a hand-in that came with a query. It relays one that would simply confirm.
 func (c *Committee) HandIn(command []byte) { _, _ = c.submit(command, true) }
 
@@ -209,8 +218,11 @@ func (c *Committee) submit(command []byte, withQuery bool) (*protocol.Confirmati
 		tip, head := c.ledger.EndOf(v.Device)
 		v = cmp.Or(c.verifier.After(v, tip, head), v)
 	}
-	applied := c.apply(v)
-	return applied.Confirmation(0, c.certify()), nil
+	block := []*protocol.Verified{v}
+	if v.Sync != nil {
+		block = slices.Repeat(block, 1+c.padding)
+	}
+	return c.apply(block...).Confirmation(0, c.certify()), nil
 }
 
 // Replay makes one block of some commands that a ledger has applied before.

@@ -222,10 +222,13 @@ func (p *Pending) Answer(certificate *protocol.Certificate) {
 	now := time.Now()
 	p.metrics.Confirm.Observe(now.Sub(b.at))
 	var took time.Duration
+	refills := 0
 	for _, r := range b.requests {
-		took += now.Sub(r.Arrived)
+		if took += now.Sub(r.Arrived); r.ByDevice {
+			refills++
+		}
 	}
-	p.room.steer(took / time.Duration(len(b.requests)))
+	p.room.steer(took/time.Duration(len(b.requests)), refills)
 	for _, r := range b.requests {
 		r.Confirmation = b.applied.Confirmation(r.result, *certificate).Encode()
 		close(r.Done)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,10 @@ import (
 // This file decides which hand-ins get in. They have a window: only so much of them may be with consensus at once, which bounds
 // what they add to the links and blocks that refills go through. The window follows how long commands take, so it
 // need not know what the node is short of. Devices are told of it before they upload, but it binds those that do not listen too.
-// journal/one-visit.md has the measurements.
+//
+// Putting a device off is not free, since it comes back. If returns filled the node, the window would close, nobody would
+// settle, and all would come back again. So hand-ins also have a credit beyond the window, which is about what the node would
+// otherwise waste on returns. journal/one-visit.md and journal/room-for-returns.md have the measurements.
 
 // A hand-in's weight is the bytes that are ordered for it, and about as many more as cost what its signature and its seal do.
 const (
@@ -29,8 +33,14 @@ const (
 	// leastTake is how many hand-ins are worth a query, unless the device has fewer.
 	leastTake = 8
 
-	// Hand-ins may slow commands by allowedDelay, but not beyond slowest, and any slack for far nodes or slow disks.
-	allowedDelay, slowest = 70 * time.Millisecond, 600 * time.Millisecond
+	// A return costs about as much as fewHandIns, so a device with no more than that is not put off.
+	// One that has come back in vain earns others returnCredit. No more than mostCredit is saved up.
+	fewHandIns, returnCredit, mostCredit = 3, 12 << 10, 256 << 10
+
+	// Hand-ins may slow commands to quickEnough, or by allowedDelay, but not beyond slowest and any slack for far nodes or slow disks.
+	quickEnough, allowedDelay, slowest = 200 * time.Millisecond, 50 * time.Millisecond, 600 * time.Millisecond
+	// The delay is that of the quickest among so many blocks. A queue slows every block, and a dead or lying node only some.
+	blocksHeeded = 8
 	// usualRise is the most that one block adds to the usual delay. Otherwise a brief stall would pass for it, and open the window wide.
 	usualRise = time.Millisecond
 	// promiseFades is how soon room that was offered is free again, if nothing comes.
@@ -38,9 +48,9 @@ const (
 	// LinePatience is how long a query's hand-ins wait for the window. After twice that, its device would send copies to other nodes.
 	LinePatience = 500 * time.Millisecond
 
-	// A device that is put off stays away for about twice as long as the node has been short of room, from leastAway to mostAway.
-	// It stays away for crowdedAway if refills fill the node, since its return would delay them.
-	leastAway, crowdedAway, mostAway = 3 * time.Second, 30 * time.Second, 16 * time.Second
+	// A device that is put off stays away until its receipts should have settled, at the pace at which its others have since the
+	// shortage began. That is from leastAway to mostAhead times the shortage. If refills fill the node, it is at least crowdedAway.
+	leastAway, crowdedAway, mostAhead = 3 * time.Second, 30 * time.Second, 10
 	// shortageFades is how soon a shortage is forgotten while there is room.
 	shortageFades = 30 * time.Second
 )
@@ -52,14 +62,17 @@ type Room struct {
 	slack   func() time.Duration
 
 	mu       sync.Mutex
-	window   float64       // if there were no refills
-	held     float64       // the weight that is with consensus
-	waiting  float64       // and that in line
-	line     list.List     // of *waiter
-	promised float64       // and that which devices have been asked for
-	mean     float64       // of one hand-in, lately
-	pressed  bool          // the window has been the limit since it was last steered
-	usual    time.Duration // how long a command takes with few hand-ins about
+	window   float64         // if there were no refills
+	held     float64         // the weight that is with consensus
+	waiting  float64         // and that in line
+	line     list.List       // of *waiter
+	promised float64         // and that which devices have been asked for
+	credit   float64         // the weight that may get in beyond the window
+	refills  int             // those whose devices may yet be put off for the first time
+	lately   []time.Duration // how long the commands of the last blocks took
+	mean     float64         // of one hand-in, lately
+	pressed  bool            // the window has been the limit since it was last steered
+	usual    time.Duration   // how long a command takes with few hand-ins about
 	shortage time.Duration
 	offered  time.Time
 }
@@ -78,38 +91,52 @@ func (r *Room) left() float64 {
 	return max(r.window*min(2*(1-r.backlog()), 1), leastWindow)
 }
 
-// Offer tells a device with so many open receipts how many to hand in now, or else when to come back.
+// Offer tells a device how many to hand in now, or else when to come back. It has asked about some receipts, of which some are open.
 // If some of its hand-ins have just been passed over, there is no room.
-func (r *Room) Offer(open, passedOver int) client.Room {
+func (r *Room) Offer(asked, open, passedOver int) client.Room {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	passed := r.tick()
 	window := r.left()
 	// Promises alone never use the room up, or a member could keep others out by asking for room and bringing nothing.
-	take := min(int((askedFor*window-r.held-r.waiting-min(r.promised, window))/r.mean), open, protocol.MaxHandIns)
+	free := askedFor*window + r.credit - min(r.held, window) - r.waiting - min(r.promised, window+r.credit)
+	take := min(int(free/r.mean), open, protocol.MaxHandIns)
+	if passedOver == 0 && open <= fewHandIns && r.held < mostWindow {
+		take = open
+		r.earn(float64(open) * r.mean)
+	}
 	if passedOver > 0 || take < min(open, leastTake, max(int(window/2/r.mean), 1)) {
-		r.pressed = true
-		return client.Room{PassedOver: passedOver, ComeBack: r.putOff(passed)}
+		if r.pressed = true; r.refills > 0 {
+			r.refills--
+		} else {
+			r.earn(returnCredit)
+		}
+		return client.Room{PassedOver: passedOver, ComeBack: r.putOff(passed, float64(open)/float64(asked-open+1))}
 	}
 	r.promised += min(float64(take)*r.mean, mostPromised)
 	r.shortage = time.Duration(float64(r.shortage) * fade(passed, shortageFades))
 	return client.Room{Take: take}
 }
 
-// putOff spreads returns over a time that grows with the shortage. So a short one costs
-// a short wait, and a long one few visits, though nothing forecasts its end.
-func (r *Room) putOff(passed time.Duration) time.Duration {
+func (r *Room) earn(weight float64) {
+	r.credit = min(r.credit+weight, mostCredit)
+	r.letIn()
+}
+
+// putOff returns a time to stay away, spread so that a crowd does not return as one. ahead is the device's open receipts for each that has settled.
+func (r *Room) putOff(passed time.Duration, ahead float64) time.Duration {
 	if passed > leastAway {
 		r.shortage = time.Duration(float64(r.shortage) * fade(passed, shortageFades))
 	} else {
-		r.shortage = min(r.shortage+passed, mostAway)
+		r.shortage = min(r.shortage+passed, 2*client.LongestRushWait)
 	}
 	least := leastAway
 	if r.backlog() > 1 {
 		least = crowdedAway
 	}
-	away := max(min(2*r.shortage, mostAway), least)
-	return away/2 + rand.N(away)
+	// The pace is taken to quicken, since coming back late costs the device more than coming early costs the node.
+	away := max(min(time.Duration(float64(r.shortage)*min(0.8*ahead, mostAhead)), client.LongestRushWait*6/7), least)
+	return away*5/6 + rand.N(away/3)
 }
 
 func (r *Room) tick() (passed time.Duration) {
@@ -154,18 +181,24 @@ func (r *Room) letIn() {
 	if r.line.Len() == 0 {
 		return
 	}
-	for window := r.left(); r.line.Len() > 0 && r.held < window; {
+	for window := r.left(); r.line.Len() > 0 && (r.held < window || r.credit > 0 && r.held < mostWindow); {
 		w := r.line.Remove(r.line.Front()).(*waiter)
+		if r.held >= window {
+			r.credit -= w.weight
+		}
 		r.waiting, r.held = r.waiting-w.weight, r.held+w.weight
 		close(w.in)
 	}
 	r.pressed = r.pressed || r.line.Len() > 0
 }
 
-// steer moves the window, given how long this node's commands of one block took.
-func (r *Room) steer(took time.Duration) {
+// steer moves the window, given how long this node's commands of one block took, and how many of them were refills.
+func (r *Room) steer(took time.Duration, refills int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.refills = r.refills/2 + refills // A device asks its question soon after its refill, or not at all.
+	r.lately = append(r.lately[max(len(r.lately)+1-blocksHeeded, 0):], took)
+	took = slices.Min(r.lately)
 	if r.usual == 0 {
 		r.usual = took
 	} else if took < r.usual { // so that an earlier crowd is soon forgotten
@@ -173,7 +206,7 @@ func (r *Room) steer(took time.Duration) {
 	} else if r.held <= 2*leastWindow {
 		r.usual += min((took-r.usual)/16, usualRise)
 	}
-	aim := min(r.usual+allowedDelay, slowest+r.slack())
+	aim := min(max(r.usual+allowedDelay, quickEnough), slowest+r.slack())
 	// A window that is not being used has not been put to the test, and so must not grow.
 	if change := 1 + min(max(float64(aim-took)/float64(aim)/2, -0.2), 0.05); change < 1 && r.held > leastWindow || change > 1 && r.pressed {
 		r.window = min(max(r.window*change, leastWindow), mostWindow)

@@ -36,7 +36,7 @@ func TestHandInsTakeWhatRefillsLeaveButNeverNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		idle, half, jammed := len(fill(t, roomAt(0))), len(fill(t, roomAt(0.75))), len(fill(t, roomAt(50)))
 		require.True(t, idle > half && half > jammed && jammed > 0, "%d, %d and %d", idle, half, jammed)
-		require.Positive(t, roomAt(50).Offer(500, 0).Take)
+		require.Positive(t, roomAt(50).Offer(500, 500, 0).Take)
 	})
 }
 
@@ -44,8 +44,8 @@ func TestAFullRoomSaysSoBeforeTheUploadAndHasRoomAgainAtTheTimeThatItGave(t *tes
 	synctest.Test(t, func(t *testing.T) {
 		r := roomAt(0)
 		leave := fill(t, r)
-		room := r.Offer(500, 0)
-		for offers := 0; room.Take > 0; room = r.Offer(500, 0) {
+		room := r.Offer(500, 500, 0)
+		for offers := 0; room.Take > 0; room = r.Offer(500, 500, 0) {
 			offers++
 			require.Less(t, offers, 100, "it promises room that it does not have")
 		}
@@ -55,12 +55,12 @@ func TestAFullRoomSaysSoBeforeTheUploadAndHasRoomAgainAtTheTimeThatItGave(t *tes
 		}
 		require.Zero(t, r.held+r.waiting)
 		time.Sleep(room.ComeBack)
-		require.Positive(t, r.Offer(500, 0).Take)
+		require.Positive(t, r.Offer(500, 500, 0).Take)
 	})
 }
 
 func TestADeviceIsToldHowManyOfItsHandInsWerePassedOverAndIsAskedForNoMore(t *testing.T) {
-	room := roomAt(0).Offer(500, 3)
+	room := roomAt(0).Offer(500, 500, 3)
 	require.Equal(t, []any{3, 0, true}, []any{room.PassedOver, room.Take, room.ComeBack > 0})
 }
 
@@ -103,7 +103,7 @@ func TestTheLongerAShortageTheLaterDevicesComeBackAndNotAllAtOnce(t *testing.T) 
 		putOff := func() (median time.Duration) {
 			times := make([]time.Duration, 1000)
 			for i := range times {
-				times[i] = r.Offer(500, 1).ComeBack
+				times[i] = r.Offer(500, 500, 1).ComeBack
 			}
 			slices.Sort(times)
 			require.Greater(t, times[900]-times[100], times[500]/4, "they would come back as a crowd")
@@ -113,7 +113,7 @@ func TestTheLongerAShortageTheLaterDevicesComeBackAndNotAllAtOnce(t *testing.T) 
 		first := putOff()
 		for range 600 {
 			time.Sleep(100 * time.Millisecond)
-			r.Offer(500, 1)
+			r.Offer(500, 500, 1)
 		}
 		require.Greater(t, putOff(), 2*first)
 		time.Sleep(5 * time.Minute)
@@ -125,7 +125,7 @@ func TestAskingForRoomAndBringingNothingKeepsNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := roomAt(0)
 		for range 1000 {
-			require.Positive(t, r.Offer(protocol.MaxUpdateSpends, 0).Take)
+			require.Positive(t, r.Offer(protocol.MaxUpdateSpends, protocol.MaxUpdateSpends, 0).Take)
 		}
 	})
 }
@@ -135,16 +135,16 @@ func TestTheWindowGrowsOnlyWhileItIsUsedAndCommandsAreQuick(t *testing.T) {
 		const usual = 150 * time.Millisecond
 		r := roomAt(0)
 		for range 50 {
-			r.steer(usual)
+			r.steer(usual, 0)
 		}
 		require.EqualValues(t, firstWindow, r.window)
 		for range 25 {
 			fill(t, r)
-			r.steer(usual)
+			r.steer(usual, 0)
 		}
 		require.Greater(t, r.window, 3.0*firstWindow)
 		for range 50 {
-			r.steer(usual + 3*allowedDelay)
+			r.steer(usual+3*allowedDelay, 0)
 		}
 		require.EqualValues(t, leastWindow, r.window)
 	})
@@ -154,14 +154,82 @@ func TestAStallDoesNotPassForTheUsualDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const usual = 150 * time.Millisecond
 		r := roomAt(0)
-		r.steer(usual)
+		r.steer(usual, 0)
 		for range 20 {
-			r.steer(4 * usual)
+			r.steer(4*usual, 0)
 		}
 		for range 20 {
 			fill(t, r)
-			r.steer(usual + 2*allowedDelay)
+			r.steer(usual+2*allowedDelay, 0)
 		}
 		require.Less(t, r.window, 1.0*firstWindow)
+	})
+}
+
+func TestSlowBlocksAmongQuickOnesDoNotCloseTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const usual = 150 * time.Millisecond
+		r := roomAt(0)
+		for block := range 70 { // Two of seven nodes are dead or slow.
+			fill(t, r)
+			r.steer(usual+time.Duration(block%7/5)*400*time.Millisecond, 0)
+		}
+		require.Greater(t, r.window, 3.0*firstWindow)
+	})
+}
+
+// handIns has a crowd of devices ask a node that refills have filled, and counts the hand-ins that get in while no block is made.
+func handIns(t *testing.T, r *Room, devices, open int) (in int) {
+	fill(t, r)
+	for range devices {
+		for left := r.Offer(open, open, 0).Take; left > 0; left-- {
+			ctx, cancel := context.WithTimeout(t.Context(), LinePatience)
+			_, err := r.enter(ctx, fullTail)
+			if cancel(); err != nil {
+				r.Offer(open, open, left)
+				break
+			}
+			in++
+		}
+	}
+	return in
+}
+
+func TestDevicesThatComeBackInVainMakeRoomForHandInsButRefillsDoNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.InDelta(t, 150, handIns(t, roomAt(50), 100, 20), 50)
+		refilling := roomAt(50)
+		refilling.steer(time.Second, 100)
+		require.Less(t, handIns(t, refilling, 100, 20), 5)
+	})
+}
+
+func TestADeviceWithFewReceiptsIsNotPutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := roomAt(50)
+		r.steer(time.Second, 1000)
+		require.GreaterOrEqual(t, handIns(t, r, 100, fewHandIns), 100*fewHandIns*9/10)
+	})
+}
+
+func TestNoCreditTakesHandInsBeyondTheLargestWindow(t *testing.T) {
+	for _, open := range []int{1, 500} {
+		synctest.Test(t, func(t *testing.T) {
+			r := roomAt(50)
+			handIns(t, r, 2000, open)
+			require.InDelta(t, mostWindow, r.held, float64(2*len(fullTail.Raw)))
+		})
+	}
+}
+
+func TestADeviceComesBackSoonerIfMostOfItsReceiptsHaveSettled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := roomAt(0)
+		for range 400 {
+			time.Sleep(100 * time.Millisecond)
+			r.Offer(500, 500, 1)
+		}
+		require.Greater(t, r.Offer(500, 250, 1).ComeBack, 25*time.Second)
+		require.Less(t, r.Offer(500, 50, 1).ComeBack, 5*time.Second)
 	})
 }
