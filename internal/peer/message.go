@@ -52,6 +52,9 @@ func (m *Mesh) AllowLinger(topics ...Topic) {
 // SetLinger sets the least time between two writes on a link of those topics, so that messages share them.
 func (m *Mesh) SetLinger(linger time.Duration) { m.linger.Store(int64(linger)) }
 
+// Linger returns that time.
+func (m *Mesh) Linger() time.Duration { return time.Duration(m.linger.Load()) }
+
 // Broadcast sends a message to every peer.
 func (m *Mesh) Broadcast(topic Topic, message []byte) {
 	for _, id := range m.Peers() {
