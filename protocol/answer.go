@@ -21,10 +21,12 @@ func (a *Answer) walk(c *codec.Codec) {
 }
 
 // Encode returns the answer's bytes.
-func (a *Answer) Encode() []byte { return encode(a.walk) }
+func (a *Answer) Encode() []byte {
+	return codec.Append(make([]byte, 0, len(a.Body)+16+200*len(a.Votes)), a.walkWithPaths)
+}
 
 // DecodeAnswer reads an answer without verifying it.
-func DecodeAnswer(b []byte) (*Answer, error) { return decodeAs(b, (*Answer).walk) }
+func DecodeAnswer(b []byte) (*Answer, error) { return decodeAs(b, (*Answer).walkWithPaths) }
 
 // Body returns what was found for q as the bytes that nodes sign. They are the same on every honest node.
 func (q *Query) Body(found *View) []byte { return q.BodyIn(nil, found) }
@@ -102,8 +104,11 @@ func (r *Roster) VerifyAnswer(q *Query, raw []byte) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.hasPaths() && !q.IsSalted() { // it may go into a proof or a card, which has no room for them
+		return nil, Errorf(BadSignature, "the answer is signed together with others, which the query did not allow")
+	}
 	message := r.AnswerMessage(q, a.Body)
-	if q.Alone && len(a.Votes) == 1 && message.SignedBy(q.Node, a.Votes[0].Signature) {
+	if q.Alone && len(a.Votes) == 1 && message.along(a.Votes[0].Path).SignedBy(q.Node, a.Votes[0].Signature) {
 		return a, nil
 	}
 	if err := message.verify(r.Committee(), a.Votes); err != nil {
@@ -119,7 +124,7 @@ func (m AnswerMessage) verify(committee *Committee, votes []Vote) error {
 	}
 	previous := -1
 	for _, v := range votes {
-		if v.Node <= previous || v.Node >= len(committee.Nodes) || !m.SignedBy(committee.Nodes[v.Node].Key, v.Signature) {
+		if v.Node <= previous || v.Node >= len(committee.Nodes) || !m.along(v.Path).SignedBy(committee.Nodes[v.Node].Key, v.Signature) {
 			return Errorf(BadSignature, "the answer is not signed by different nodes of the committee")
 		}
 		previous = v.Node

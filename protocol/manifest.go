@@ -61,7 +61,7 @@ func (m *Manifest) Vouch(r *Roster, key ed25519.PrivateKey) *Snapshot {
 	if place < 0 {
 		return nil
 	}
-	return &Snapshot{Manifest: *m, Epoch: r.Epoch(), Votes: []Vote{{place, sign(key, m.message(r.EpochID(r.Epoch())))}}}
+	return &Snapshot{Manifest: *m, Epoch: r.Epoch(), Votes: []Vote{{Node: place, Signature: sign(key, m.message(r.EpochID(r.Epoch())))}}}
 }
 
 func (s *Snapshot) walk(c *codec.Codec) {

@@ -70,6 +70,8 @@ func (o *Outcome) SignedBy(epochID Hash, key PublicKey, sig Signature) bool {
 type Vote struct {
 	Node      int // its place in the committee of the outcome's epoch
 	Signature Signature
+	// Path is only for an answer that its node signed together with others. See batch.go.
+	Path *Path `json:"-"`
 }
 
 func (v *Vote) walk(c *codec.Codec) {

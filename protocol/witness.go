@@ -61,6 +61,8 @@ func (r *Roster) VerifyWitness(w Witness) error {
 		return err
 	} else if r == nil || !r.LossAcceptedSince(0) {
 		return Errorf(BadProof, "no loss has been accepted")
+	} else if parts.query.IsSalted() {
+		return Errorf(BadProof, "the update's query has a salt")
 	}
 	epoch := r.Epoch() - 1
 	for !r.LossAcceptedSince(epoch) {

@@ -22,7 +22,7 @@ import (
 const (
 	// TopicCosign carries a request's number, a height and a query. The number alone withdraws the request.
 	TopicCosign peer.Topic = "cosign"
-	// TopicCosigned carries the number back, with a signature or, for a refusal, nothing.
+	// TopicCosigned carries the number back, with a signature or, for a refusal, nothing. Or it carries a batch: see batch.go.
 	TopicCosigned peer.Topic = "cosigned"
 
 	cosignTimeout = 10 * time.Second
@@ -53,6 +53,8 @@ type Cosigners struct {
 	serving map[peer.ID]map[uint64]context.CancelFunc // by the peers' numbers
 	long    map[peer.ID]int                           // how many of those are long
 	lines   map[peer.ID]*throttle.Queue
+	outbox  map[peer.ID]*outbox
+	own     *ownBatch // the one that is open, or nil
 }
 
 // An expectation is how long a peer has lately taken to sign.
@@ -68,6 +70,16 @@ func (e expectation) now() time.Duration {
 type cosignature struct {
 	from      peer.ID
 	signature []byte
+	// Of a batch, whose signature has been checked:
+	leaf protocol.Hash
+	path *protocol.Path
+}
+
+func (r cosignature) signs(message protocol.AnswerMessage) bool {
+	if r.path != nil {
+		return r.leaf == message.Leaf()
+	}
+	return len(r.signature) == len(protocol.Signature{}) && message.SignedBy(protocol.PublicKey(r.from), protocol.Signature(r.signature))
 }
 
 // NewCosigners starts with no requests under way.
@@ -76,6 +88,7 @@ func NewCosigners() *Cosigners {
 		last:    uint64(time.Now().UnixNano()), // so that no reply to a previous run of this node is taken for a lie
 		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, usual: map[peer.ID]expectation{},
 		serving: map[peer.ID]map[uint64]context.CancelFunc{}, long: map[peer.ID]int{}, lines: map[peer.ID]*throttle.Queue{},
+		outbox: map[peer.ID]*outbox{},
 	}
 }
 
@@ -123,15 +136,20 @@ func (c *Cosigners) took(id peer.ID, wait time.Duration) {
 }
 
 func (c *Cosigners) hear(from peer.ID, message []byte) {
-	if len(message) < 8 {
-		return
+	if !c.hearBatch(from, message) && len(message) >= 8 {
+		if waiter := c.claim(from, message); waiter != nil {
+			waiter <- cosignature{from: from, signature: message[8:]}
+		}
 	}
+}
+
+// claim returns where to put a peer's one reply to the request whose number is in front of b, or nil if nobody waits for it.
+func (c *Cosigners) claim(from peer.ID, b []byte) chan<- cosignature {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if each := c.waiting[binary.BigEndian.Uint64(message)]; each[from] != nil {
-		each[from] <- cosignature{from, message[8:]}
-		delete(each, from)
-	}
+	each := c.waiting[binary.BigEndian.Uint64(b)]
+	defer delete(each, from)
+	return each[from]
 }
 
 // serve notes a peer's request, unless it has too many under way, or that very one.
@@ -217,7 +235,7 @@ func (c *gathering) end() {
 func (c *gathering) judge(r cosignature, message protocol.AnswerMessage) bool {
 	defer delete(c.asked, r.from)
 	took := max(time.Since(c.asked[r.from])-c.lookUp, 0)
-	good := len(r.signature) == len(protocol.Signature{}) && message.SignedBy(protocol.PublicKey(r.from), protocol.Signature(r.signature))
+	good := r.signs(message)
 	if !good {
 		took += cosignSlack // Only a small penalty: a member can make honest peers refuse, and they must not then look dead
 	}
@@ -228,8 +246,10 @@ func (c *gathering) judge(r cosignature, message protocol.AnswerMessage) bool {
 // gatherVotes signs an answer, and has f peers sign it. It asks another for each that is slow or differs.
 func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee, reader ledger.Holder, q *protocol.Query, found finding) ([]protocol.Vote, error) {
 	self := s.Home.PublicKey()
-	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(self), Signature: found.message.Sign(s.Home.Key)}}
+	f, votes := committee.F(), append(make([]protocol.Vote, 0, committee.F()+2), protocol.Vote{Node: committee.Index(self)})
+	sign := s.Cosigners.signLater(s.Home.Key, found.message, found.batched)
 	if q.Alone {
+		sign(&votes[0])
 		return votes, nil
 	} else if found.guessed { // This node's own signature counts for nothing until an honest peer has signed.
 		if f++; f >= len(committee.Nodes) {
@@ -252,7 +272,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 		select {
 		case r := <-replies:
 			if c.judge(r, found.message) {
-				votes = append(votes, protocol.Vote{Node: committee.Index(protocol.PublicKey(r.from)), Signature: protocol.Signature(r.signature)})
+				votes = append(votes, protocol.Vote{Node: committee.Index(protocol.PublicKey(r.from)), Signature: protocol.Signature(r.signature), Path: r.path})
 			} else if refused++; refused > len(expected)-f { // Too few are left. An honest peer may refuse only because it is catching up.
 				return nil, errUnsigned
 			} else {
@@ -267,6 +287,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 		}
 	}
 	votes = votes[:committee.F()+1]
+	sign(&votes[0])
 	slices.SortFunc(votes, func(a, b protocol.Vote) int { return a.Node - b.Node })
 	return votes, nil
 }
@@ -315,37 +336,41 @@ func (s *Service) ServeCosigning(ctx context.Context) {
 		workers.Go(func() {
 			defer release()
 			defer s.Cosigners.drop(from, number)
-			if signature := s.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:]); ctx.Err() == nil {
-				s.Mesh.Send(from, TopicCosigned, append(reply, signature...))
+			switch message, salted := s.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:]); {
+			case ctx.Err() != nil:
+			case message == nil:
+				s.Mesh.Send(from, TopicCosigned, reply)
+			default:
+				s.outboxTo(from).add(unsigned{number, message, salted}, s.Mesh.Linger())
 			}
 		})
 	})
 }
 
-// cosign returns this node's signature of the answer at a height, or nil. The work counts against the peer's
+// cosign returns what to sign for the answer at a height, or nil. The work counts against the peer's
 // share of the queue and not against the member, whose allowance a liar could otherwise use up everywhere.
-func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query []byte) (signature []byte) {
+func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query []byte) (message protocol.AnswerMessage, salted bool) {
 	session, err := s.Serving()
 	if err != nil || session.Committee().Index(protocol.PublicKey(from)) < 0 {
-		return nil
+		return nil, false
 	}
 	var q *protocol.Query
 	gone := s.Gate.Queue.Do(ctx, throttle.Ordinary, []any{from}, func() { q, err = protocol.DecodeQuery(s.Ledger, query) })
 	if gone != nil || err != nil || q.Node != protocol.PublicKey(from) {
-		return nil
+		return nil, false
 	}
 	// The peer picks the height only for an update.
 	if q.Kind != protocol.QueryUpdate && height != q.Height || s.reach(ctx, q, height) != nil {
-		return nil
+		return nil, false
 	}
 	reader, err := s.readerOf(q)
 	if err != nil {
-		return nil
+		return nil, false
 	}
 	_ = s.Gate.LookUp(ctx, reader, q.Key, []any{from}, func() { // if the peer has gone, it needs no signature
 		if found, err := s.lookUp(ctx, q, height, false); err == nil && !found.guessed {
-			signature = new(found.message.Sign(s.Home.Key))[:]
+			message = found.message
 		}
 	})
-	return signature
+	return message, q.IsSalted()
 }
