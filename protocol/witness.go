@@ -61,8 +61,8 @@ func (r *Roster) VerifyWitness(w Witness) error {
 		return err
 	} else if r == nil || !r.LossAcceptedSince(0) {
 		return Errorf(BadProof, "no loss has been accepted")
-	} else if parts.query.IsSalted() {
-		return Errorf(BadProof, "the update's query has a salt")
+	} else if q := &parts.query; r.Committee().Rules < 4 && (q.IsSalted() || q.CorrectedAfter > 0) { // which a node of release 3 cannot read
+		return Errorf(BadProof, "the update's query needs version 4 of the rules")
 	}
 	epoch := r.Epoch() - 1
 	for !r.LossAcceptedSince(epoch) {

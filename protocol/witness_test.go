@@ -43,3 +43,24 @@ func TestAWitnessCountsOnlyAfterALossAndWhileEnoughOfItsSignersServe(t *testing.
 		require.Error(t, verify(w), name)
 	}
 }
+
+// A node of release 3 cannot read such a query, so it would find the order invalid.
+func TestAWitnessWithANewFieldInItsQueryCountsOnlyFromVersion4(t *testing.T) {
+	for rules := 3; rules <= 4; rules++ {
+		c := ledgertest.Found(ledgertest.Options{Rules: rules})
+		c.Order(Action{Kind: Recover, Committee: c.Roster().Committee().Next(), Archives: []int{0, 1, 2, 3, 4}})
+		c.Pass(time.Second)
+		for _, q := range []Query{{}, {Salt: [16]byte{1}}, {CorrectedAfter: 1}} {
+			q.Kind = QueryUpdate
+			answer := Answer{Body: new(Update).Encode()}
+			m := q.AnswerMessage(c.Founding.Ledger, answer.Body)
+			for i := range 3 {
+				if answer.Votes = append(answer.Votes, Vote{Node: i, Signature: m.Sign(fixture.NodeKey(0, i))}); q.IsSalted() {
+					answer.Votes[i] = batchedVote(i, m, i, 4)
+				}
+			}
+			err := c.Roster().VerifyWitness(NewWitness(&q, answer.Encode()))
+			require.Equal(t, rules == 4 || !q.IsSalted() && q.CorrectedAfter == 0, err == nil, "rules %d: %v", rules, err)
+		}
+	}
+}
