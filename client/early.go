@@ -55,6 +55,7 @@ func (r *rider) submit(ctx context.Context, c *Client, node protocol.Node, comma
 	e.handshake, _ = ctx.Value(handshakeKey{}).(time.Duration)
 	e.query.Key, e.query.LongTexts, e.query.Node = protocol.PublicKeyOf(r.key), roster.Committee().Rules >= 2, node.Key
 	e.query.Time = cmp.Or(c.ledgerTime(), e.query.Time)
+	salt(&e.query, roster)
 	lasting, hangUp := context.WithCancel(context.WithoutCancel(ctx))
 	outlast := context.AfterFunc(ctx, hangUp)
 	reply, err = visitor.Visit(lasting, node, command, protocol.SignQuery(roster.Ledger, r.key, e.query), roster.Epoch())
@@ -80,7 +81,7 @@ func (e *early) fits(r Request) bool {
 		return false
 	}
 	q, asked := r.Query, &e.query
-	q.Height, q.Key, q.LongTexts, q.Node, q.Time = asked.Height, asked.Key, asked.LongTexts, asked.Node, asked.Time
+	q.Height, q.Key, q.LongTexts, q.Node, q.Time, q.Salt = asked.Height, asked.Key, asked.LongTexts, asked.Node, asked.Time, asked.Salt
 	return bytes.Equal(q.Encode(protocol.Hash{}), asked.Encode(protocol.Hash{}))
 }
 

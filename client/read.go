@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -162,6 +163,7 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify verifie
 	call := func(ctx context.Context, node protocol.Node) (answer T, _ string, err error) {
 		q := q
 		q.Node, q.Time = node.Key, c.ledgerTime()
+		salt(&q, c.Roster())
 		var room *Room
 		raw, err := r.readFrom(context.WithValue(ctx, roomKey{}, &room), node, &q)
 		if err == nil {
@@ -202,6 +204,13 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify verifie
 		}); unheard != nil || !expired {
 			return answer, cmp.Or(unheard, err) // it is the height that is too old
 		}
+	}
+}
+
+// salt lets the nodes sign an update in a batch, once they all know how.
+func salt(q *protocol.Query, roster *protocol.Roster) {
+	if q.Kind == protocol.QueryUpdate && !q.Alone && roster.Committee().Rules >= 4 {
+		rand.Read(q.Salt[:])
 	}
 }
 

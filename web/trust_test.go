@@ -51,7 +51,7 @@ func lie(c *browsertest.Committee, told map[string]bool, sent, body []byte) (kin
 		kind, u.News = "statement", []protocol.Line{{Kind: protocol.MovedBySpend, To: 1, Amount: riches, Height: 1 << 40}}
 	}
 	signed.Body = u.Encode()
-	signed.Votes[0].Signature = q.AnswerMessage(c.Roster.Ledger, signed.Body).Sign(c.Nodes[0].Key)
+	signed.Votes[0].Signature, signed.Votes[0].Path = q.AnswerMessage(c.Roster.Ledger, signed.Body).Sign(c.Nodes[0].Key), nil
 	return kind, append(forged, wire.Reply{Result: signed.Encode()}.Encode()...)
 }
 

@@ -155,7 +155,7 @@ func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {
 	answer.Body = falseBody(q, answer)
 	for i, v := range answer.Votes {
 		if v.Node == s.Roster().Committee().Index(l.home.PublicKey()) {
-			answer.Votes[i].Signature = s.Roster().AnswerMessage(q, answer.Body).Sign(l.home.Key)
+			answer.Votes[i] = protocol.Vote{Node: v.Node, Signature: s.Roster().AnswerMessage(q, answer.Body).Sign(l.home.Key)}
 		}
 	}
 	if raw = answer.Encode(); junk && l.turn(4) == 0 {
