@@ -168,7 +168,7 @@ func (x *Index) writeGeneration(g *generation, at progress) (err error) {
 
 // writePages makes a generation's pages durable, and adds its tables to a batch. It shows each item to sheet, unless that is nil.
 func (x *Index) writePages(batch *pebble.Batch, g *generation, end progress, sheet *reckoning) (shelf, error) {
-	w := &pageWriter{x: x, batch: batch, shelf: shelf{start: g.start, last: end.Postings}, start: g.start, end: end}
+	w := &pageWriter{x: x, batch: batch, shelf: shelf{start: g.start, last: end.Postings, above: g.above}, start: g.start, end: end}
 	g.sorted(func(account protocol.AccountID, at position, b body) {
 		if w.add(account, at, b); sheet != nil {
 			sheet.add(account, at, b)

@@ -19,6 +19,7 @@ const (
 // A shelf has all the tables of one generation.
 type shelf struct {
 	start, last uint64 // as in a table
+	above       uint64 // the last height before it
 	places      []shelfPlace
 	rows        []byte
 }
@@ -78,12 +79,14 @@ func (r *reader) tableFrom(g group, number uint64) (table, bool) {
 	return table{}, false
 }
 
-// tablesBefore yields a group's tables in the generations that end before a posting, newest first.
-func (r *reader) tablesBefore(g group, number uint64) iter.Seq[table] {
+// tablesBefore yields a walk's tables in the generations that end at its high or before, newest first.
+// It opens the database only if the walk goes further back than the shelves.
+func (r *reader) tablesBefore(w walk) iter.Seq[table] {
 	return func(yield func(table) bool) {
+		g, number := groupOf(w.account), w.high+1
 		for i := len(r.shelves) - 1; i >= 0; i-- {
 			if s := &r.shelves[i]; s.last < number {
-				if t, ok := s.table(g); ok && !yield(t) {
+				if t, ok := s.table(g); ok && !yield(t) || s.start < w.low || s.above <= w.since {
 					return
 				}
 				number = s.last

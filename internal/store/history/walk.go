@@ -23,7 +23,7 @@ func (r *reader) take(w walk) bool {
 	stops := func(c chain) bool { return !r.takeChain(w, &c) }
 	if w.backward {
 		slices.Reverse(chains)
-		return !slices.ContainsFunc(chains, stops) && (oldest.above <= w.since || r.takeBackward(older))
+		return !slices.ContainsFunc(chains, stops) && (oldest.above <= w.since || r.takeBackward(older, oldest.start))
 	}
 	return r.takeForward(older) && !slices.ContainsFunc(chains, stops)
 }
@@ -41,11 +41,16 @@ func (r *reader) takeForward(w walk) bool {
 	return true
 }
 
-func (r *reader) takeBackward(w walk) bool {
-	if t, ok := r.tableFrom(groupOf(w.account), w.high); ok && t.height > w.since && !r.takeTable(w, &t) {
-		return false
+// takeBackward is given the posting at which the generations on disk end.
+func (r *reader) takeBackward(w walk, end uint64) bool {
+	if w.high < w.low {
+		return true
+	} else if w.high < end { // It may begin in the middle of one.
+		if t, ok := r.tableFrom(groupOf(w.account), w.high+1); ok && t.height > w.since && !r.takeTable(w, &t) {
+			return false
+		}
 	}
-	for t := range r.tablesBefore(groupOf(w.account), w.high) {
+	for t := range r.tablesBefore(w) {
 		if t.height <= w.since {
 			break
 		} else if !r.takeTable(w, &t) {
