@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
@@ -73,55 +72,13 @@ type unsigned struct {
 	salted  bool
 }
 
-// An outbox holds the answers for one peer between two writes.
-type outbox struct {
-	send func([]unsigned)
-
-	mu      sync.Mutex
-	waiting []unsigned
-	sent    time.Time
-	timer   *time.Timer // for the first that is waiting
-}
-
-func (s *Service) outboxTo(id peer.ID) *outbox {
-	c := s.Cosigners
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.outbox[id] == nil {
-		c.outbox[id] = &outbox{send: func(answers []unsigned) {
-			for _, reply := range signAll(s.Home.Key, answers) {
-				s.Mesh.Send(id, TopicCosigned, reply)
-			}
-		}}
-	}
-	return c.outbox[id]
-}
-
-// add sends an answer once linger has passed since the last were sent, or as soon as there are enough for a batch.
-func (o *outbox) add(answer unsigned, linger time.Duration) {
-	o.mu.Lock()
-	o.waiting = append(o.waiting, answer)
-	left := linger - time.Since(o.sent)
-	if left <= 0 || len(o.waiting) == protocol.MaxBatchedAnswers {
-		o.sendAndUnlock()
-		return
-	} else if o.timer == nil {
-		o.timer = time.AfterFunc(left, func() {
-			o.mu.Lock()
-			o.sendAndUnlock()
-		})
-	}
-	o.mu.Unlock()
-}
-
-func (o *outbox) sendAndUnlock() {
-	if o.timer != nil {
-		o.timer.Stop()
-	}
-	answers := o.waiting
-	o.waiting, o.sent, o.timer = nil, time.Now(), nil
-	o.mu.Unlock()
-	o.send(answers)
+// repliesTo returns where answers wait to be signed for a peer.
+func (s *Service) repliesTo(id peer.ID) *outbox[unsigned] {
+	return s.Cosigners.replies.of(id, func(answers []unsigned) {
+		for _, reply := range signAll(s.Home.Key, answers) {
+			s.Mesh.Send(id, TopicCosigned, reply)
+		}
+	})
 }
 
 // signAll returns the replies for up to a batch of answers.

@@ -87,7 +87,7 @@ func TestABatchThatNamesARequestTwiceIsOneReply(t *testing.T) {
 
 func TestAnOutboxHoldsAnswersOnlyAfterAWriteAndOnlyUntilItHasABatch(t *testing.T) {
 	sizes := make(chan int, 8)
-	o := &outbox{send: func(answers []unsigned) { sizes <- len(answers) }}
+	o := &outbox[unsigned]{send: func(answers []unsigned) { sizes <- len(answers) }}
 	o.add(unsigned{}, time.Hour)
 	require.Equal(t, 1, <-sizes)
 	for range protocol.MaxBatchedAnswers {
@@ -136,14 +136,13 @@ func BenchmarkVotes(b *testing.B) {
 		defer mesh.Close()
 		s := &Service{Home: &home.Home{Key: fixture.NodeKey(0, i)}, Mesh: mesh, Cosigners: NewCosigners()}
 		services, addresses[mesh.Self()] = append(services, s), mesh.Address()
-		mesh.AllowLinger(TopicCosign)
 		mesh.SetLinger(linger)
 		mesh.Handle(TopicCosigned, s.Cosigners.hear)
-		mesh.Handle(TopicCosign, func(from peer.ID, request []byte) {
+		mesh.Handle(TopicCosign, eachRequest(func(from peer.ID, request []byte) {
 			if q, err := protocol.DecodeQuery(s.Ledger, request[min(16, len(request)):]); err == nil {
-				s.outboxTo(from).add(unsigned{binary.BigEndian.Uint64(request), q.AnswerMessage(s.Ledger, nil), q.IsSalted()}, linger)
+				s.repliesTo(from).add(unsigned{binary.BigEndian.Uint64(request), q.AnswerMessage(s.Ledger, nil), q.IsSalted()}, linger)
 			}
-		})
+		}))
 	}
 	for _, s := range services {
 		s.Mesh.SetPeers(addresses)

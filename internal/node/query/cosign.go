@@ -13,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -21,6 +22,7 @@ import (
 // f signatures, over links that are open and fast. Each peer looks the query up for itself.
 const (
 	// TopicCosign carries a request's number, a height and a query. The number alone withdraws the request.
+	// From version 4 of the rules it may carry several short requests, packed, after severalRequests.
 	TopicCosign peer.Topic = "cosign"
 	// TopicCosigned carries the number back, with a signature or, for a refusal, nothing. Or it carries a batch: see batch.go.
 	TopicCosigned peer.Topic = "cosigned"
@@ -42,6 +44,9 @@ const (
 	maxCosignBytes = 256 << 10
 )
 
+// severalRequests stands in the place of a request's number.
+const severalRequests = math.MaxUint64
+
 var errUnsigned = admission.Unavailable("too few of this node's peers have signed its answer; try another")
 
 // Cosigners keeps track of a node's requests for signatures, and of its peers'.
@@ -53,8 +58,10 @@ type Cosigners struct {
 	serving map[peer.ID]map[uint64]context.CancelFunc // by the peers' numbers
 	long    map[peer.ID]int                           // how many of those are long
 	lines   map[peer.ID]*throttle.Queue
-	outbox  map[peer.ID]*outbox
 	own     *ownBatch // the one that is open, or nil
+
+	requests outboxes[*gathering]
+	replies  outboxes[unsigned]
 }
 
 // An expectation is how long a peer has lately taken to sign.
@@ -88,7 +95,6 @@ func NewCosigners() *Cosigners {
 		last:    uint64(time.Now().UnixNano()), // so that no reply to a previous run of this node is taken for a lie
 		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, usual: map[peer.ID]expectation{},
 		serving: map[peer.ID]map[uint64]context.CancelFunc{}, long: map[peer.ID]int{}, lines: map[peer.ID]*throttle.Queue{},
-		outbox: map[peer.ID]*outbox{},
 	}
 }
 
@@ -201,6 +207,7 @@ type gathering struct {
 	mesh      *peer.Mesh
 	cosigners *Cosigners
 	request   []byte
+	packable  bool // every peer can read several requests in one message
 	expected  map[peer.ID]time.Duration
 	lookUp    time.Duration         // what this node's own took
 	unasked   []peer.ID             // the quickest first
@@ -211,10 +218,40 @@ type gathering struct {
 func (c *gathering) ask(more int) {
 	for ; more > 0 && len(c.unasked) > 0; more-- {
 		id := c.unasked[0]
-		if len(c.request) > shortCosign || !c.mesh.SendIfClear(id, TopicCosign, c.request) {
-			go c.cosigners.lineTo(id).Do(c.ctx, throttle.Ordinary, c.reader, func() { c.mesh.SendAndWait(id, TopicCosign, c.request) })
+		if mesh := c.mesh; len(c.request) > shortCosign {
+			c.sendInTurn(id)
+		} else {
+			c.cosigners.requests.of(id, func(all []*gathering) { sendShort(mesh, id, all) }).add(c, mesh.Linger())
 		}
 		c.asked[id], c.unasked, c.overdue = time.Now(), c.unasked[1:], time.After(c.patience(id))
+	}
+}
+
+func (c *gathering) sendInTurn(id peer.ID) {
+	go c.cosigners.lineTo(id).Do(c.ctx, throttle.Ordinary, c.reader, func() { c.mesh.SendAndWait(id, TopicCosign, c.request) })
+}
+
+// sendShort sends short requests together, unless the link is behind.
+func sendShort(mesh *peer.Mesh, id peer.ID, all []*gathering) {
+	messages, packable := make([][]byte, 0, len(all)), true
+	for _, c := range all {
+		if c.ctx.Err() == nil {
+			messages, packable = append(messages, c.request), packable && c.packable
+		}
+	}
+	if len(messages) == 0 {
+		return
+	} else if packable && len(messages) > 1 {
+		messages = [][]byte{append(binary.BigEndian.AppendUint64(nil, severalRequests), codec.Pack(messages)...)}
+	}
+	if mesh.SendIfClear(id, TopicCosign, messages[0]) {
+		for _, message := range messages[1:] {
+			mesh.Send(id, TopicCosign, message)
+		}
+		return
+	}
+	for _, c := range all {
+		c.sendInTurn(id)
 	}
 }
 
@@ -258,7 +295,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	c := &gathering{
-		ctx: ctx, reader: []any{q.Key, reader}, mesh: s.Mesh, cosigners: s.Cosigners,
+		ctx: ctx, reader: []any{q.Key, reader}, mesh: s.Mesh, cosigners: s.Cosigners, packable: committee.Rules >= 4,
 		lookUp: found.took, unasked: others(committee, self), asked: map[peer.ID]time.Time{},
 	}
 	number, expected, replies := s.Cosigners.open(c.unasked)
@@ -312,7 +349,7 @@ func cosignRequest(ledger protocol.Hash, number, height uint64, q protocol.Query
 func (s *Service) ServeCosigning(ctx context.Context) {
 	workers := throttle.NewWorkers(ctx)
 	s.Mesh.Handle(TopicCosigned, s.Cosigners.hear)
-	s.Mesh.Handle(TopicCosign, func(from peer.ID, request []byte) {
+	s.Mesh.Handle(TopicCosign, eachRequest(func(from peer.ID, request []byte) {
 		if len(request) < 8 {
 			return
 		}
@@ -341,10 +378,24 @@ func (s *Service) ServeCosigning(ctx context.Context) {
 			case message == nil:
 				s.Mesh.Send(from, TopicCosigned, reply)
 			default:
-				s.outboxTo(from).add(unsigned{number, message, salted}, s.Mesh.Linger())
+				s.repliesTo(from).add(unsigned{number, message, salted}, s.Mesh.Linger())
 			}
 		})
-	})
+	}))
+}
+
+// eachRequest has handle see the requests of a message one by one.
+func eachRequest(handle func(peer.ID, []byte)) func(peer.ID, []byte) {
+	return func(from peer.ID, message []byte) {
+		if len(message) < 8 || binary.BigEndian.Uint64(message) != severalRequests {
+			handle(from, message)
+			return
+		}
+		requests, _ := codec.Unpack(message[8:], outboxSize) // only a liar's fails
+		for _, request := range requests {
+			handle(from, slices.Clone(request)) // or a short one would keep all the others in memory
+		}
+	}
 }
 
 // cosign returns what to sign for the answer at a height, or nil. The work counts against the peer's

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -139,5 +140,32 @@ func TestAPeersLongRequestsBeyondTheBoundAreRefusedAndItsShortOnesAreNot(t *test
 		require.EqualValues(t, maxLongCosigning+1, number)
 	case <-time.After(time.Minute):
 		t.Fatal("none was refused")
+	}
+}
+
+// A node of release 3 reads one request in a message.
+func TestShortRequestsShareAMessageOnlyIfEveryPeerCanReadThat(t *testing.T) {
+	for _, packable := range []bool{false, true} {
+		asker := fixture.Must(peer.Listen(peer.Config{Key: fixture.Key("asker"), Listen: "127.0.0.1:0"}))
+		defer asker.Close()
+		signer := fixture.Must(peer.Listen(peer.Config{Key: fixture.Key("signer"), Listen: "127.0.0.1:0"}))
+		defer signer.Close()
+		addresses := map[peer.ID]string{asker.Self(): asker.Address(), signer.Self(): signer.Address()}
+		asker.SetPeers(addresses)
+		signer.SetPeers(addresses)
+		messages, requests := make(chan []byte, 3), make(chan string, 3)
+		signer.Handle(TopicCosign, func(from peer.ID, message []byte) {
+			messages <- message
+			eachRequest(func(_ peer.ID, request []byte) { requests <- string(request) })(from, message)
+		})
+		ended, end := context.WithCancel(t.Context())
+		end()
+		sendShort(asker, signer.Self(), []*gathering{
+			{ctx: t.Context(), request: []byte("the first request"), packable: packable},
+			{ctx: ended, request: []byte("one whose caller has gone"), packable: packable},
+			{ctx: t.Context(), request: []byte("the last request"), packable: packable},
+		})
+		require.Equal(t, []string{"the first request", "the last request"}, []string{<-requests, <-requests})
+		require.Equal(t, packable, len(messages) == 1)
 	}
 }
