@@ -127,14 +127,13 @@ func (l *Link) control(kind byte, number uint32) error {
 type writer struct {
 	*Link
 	out      *bufio.Writer
-	reserved int       // bytes that it may send before it asks the uplink again
-	unproven int       // bytes sent since the last nonce
-	flushed  time.Time // when it last ceased to linger
+	reserved int // bytes that it may send before it asks the uplink again
+	unproven int // bytes sent since the last nonce
 }
 
 func (w *writer) run() {
 	for {
-		p, ok := w.next()
+		p, ok := await(w, w.outgoing, nil)
 		if ok && time.Now().Before(p.due) {
 			await(w, time.After(time.Until(p.due)), nil)
 		}
@@ -150,24 +149,6 @@ func (w *writer) run() {
 			return
 		}
 	}
-}
-
-// next waits for the next message. A link that may linger does not flush what it has written until that time is up.
-func (w *writer) next() (*queuedMessage, bool) {
-	if w.linger != nil && w.out.Buffered() > 0 {
-		if left := time.Duration(w.linger.Load()) - time.Since(w.flushed); left > 0 {
-			select {
-			case p := <-w.outgoing:
-				return p, true
-			case <-time.After(left):
-			}
-		}
-		w.flushed = time.Now()
-		if err := w.out.Flush(); err != nil {
-			w.end(err)
-		}
-	}
-	return await(w, w.outgoing, nil)
 }
 
 func (w *writer) message(p *queuedMessage) bool {

@@ -105,7 +105,6 @@ type Mesh struct {
 
 	mirrors      map[ID]string
 	mirrorTopics []Topic
-	lingering    []Topic
 }
 
 // A dialRecord is when a dial to a peer last connected, and when one that began after that last failed.
@@ -416,9 +415,6 @@ func (m *Mesh) newLink(to route, inbound bool) *Link {
 		Peer: to.peer, topic: to.topic, inbound: inbound, opened: time.Now(), intercept: m.config.Intercept,
 		outgoing: make(chan *queuedMessage, maxQueuedMessages), incoming: make(chan []byte), drained: make(chan struct{}, 1),
 		liveness: liveness{peer: m.liveness[to.peer], frames: make(chan byte, 1)}, uplink: m.uplink, echoes: make(chan uint32, maxNonces), nonces: make(chan nonce, maxNonces),
-	}
-	if slices.Contains(m.lingering, to.topic) {
-		link.linger = &m.linger
 	}
 	link.ctx, link.end = context.WithCancelCause(m.ctx)
 	m.links = append(m.links, link)

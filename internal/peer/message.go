@@ -42,14 +42,7 @@ func (m *Mesh) SendIfClear(to ID, topic Topic, message []byte) bool {
 	return link.queued.Load() == 0 && link.Send(message)
 }
 
-// AllowLinger names the topics whose messages are many, small and not urgent. It applies to links that are opened later.
-func (m *Mesh) AllowLinger(topics ...Topic) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.lingering = topics
-}
-
-// SetLinger sets the least time between two writes on a link of those topics, so that messages share them.
+// SetLinger sets how long senders of many small messages should gather them, so that they share a write.
 func (m *Mesh) SetLinger(linger time.Duration) { m.linger.Store(int64(linger)) }
 
 // Linger returns that time.

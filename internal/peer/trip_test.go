@@ -80,26 +80,3 @@ func TestWindowsStretchForAFarQuorumAndNotForAFarPeerOrAQueue(t *testing.T) {
 		require.Equal(t, 6*quantum, placeAt(300, 300, 300, 300, 300, 300))
 	})
 }
-
-func TestMessagesThatMayLingerShareWritesButTheFirstGoesAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newStar(t)
-		s.AllowLinger("news")
-		s.SetLinger(10 * time.Millisecond)
-		began := time.Now()
-		for range 100 {
-			s.SendAndWait(s.ids[1], "news", []byte{1})
-			time.Sleep(time.Millisecond)
-		}
-		time.Sleep(10 * time.Millisecond)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		total := 0
-		for _, count := range s.arrivals {
-			total += count
-		}
-		require.Equal(t, 100, total)
-		require.Equal(t, 1, s.arrivals[began])
-		require.LessOrEqual(t, len(s.arrivals), 12)
-	})
-}
