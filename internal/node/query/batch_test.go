@@ -14,6 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -125,10 +126,8 @@ func TestANodesOwnAnswersShareASignatureUntilOneOfThemNeedsIt(t *testing.T) {
 	require.Equal(t, 3, signatures(3, false))
 }
 
-// BenchmarkVotes has one node of seven gather votes for 2,000 answers a second, over real links, with nothing to look up.
-// It reports the CPU of all the nodes together.
+// BenchmarkVotes has one node of seven gather votes over real links, with nothing to look up.
 func BenchmarkVotes(b *testing.B) {
-	const linger, perTick, tick = 15 * time.Millisecond, 20, 10 * time.Millisecond
 	committee, addresses := fixture.Committee(0, 7), map[peer.ID]string{}
 	var services []*Service
 	for i := range committee.Nodes {
@@ -136,38 +135,51 @@ func BenchmarkVotes(b *testing.B) {
 		defer mesh.Close()
 		s := &Service{Home: &home.Home{Key: fixture.NodeKey(0, i)}, Mesh: mesh, Cosigners: NewCosigners()}
 		services, addresses[mesh.Self()] = append(services, s), mesh.Address()
-		mesh.SetLinger(linger)
+		mesh.SetLinger(busyLinger)
 		mesh.Handle(TopicCosigned, s.Cosigners.hear)
 		mesh.Handle(TopicCosign, eachRequest(func(from peer.ID, request []byte) {
 			if q, err := protocol.DecodeQuery(s.Ledger, request[min(16, len(request)):]); err == nil {
-				s.repliesTo(from).add(unsigned{binary.BigEndian.Uint64(request), q.AnswerMessage(s.Ledger, nil), q.IsSalted()}, linger)
+				s.repliesTo(from).add(unsigned{binary.BigEndian.Uint64(request), q.AnswerMessage(s.Ledger, nil), q.IsSalted()}, busyLinger)
 			}
 		}))
 	}
 	for _, s := range services {
 		s.Mesh.SetPeers(addresses)
 	}
+	for _, salt := range []byte{0, 1} {
+		b.Run(fmt.Sprint("salted=", salt > 0), func(b *testing.B) {
+			atTrueRate(b, func(i int) {
+				q := &protocol.Query{Kind: protocol.QueryUpdate, Height: uint64(i), Salt: [16]byte{salt}}
+				found := finding{message: q.AnswerMessage(protocol.Hash{}, nil), batched: q.IsSalted()}
+				fixture.Must(services[0].gatherVotes(b.Context(), committee, ledger.Holder{}, q, found))
+			})
+		})
+	}
+}
+
+// busyLinger is the mesh's when the committee is at its busiest.
+const busyLinger = 15 * time.Millisecond
+
+// atTrueRate starts 2,000 reads a second, as a node gets at the federation's peak, and reports the whole process's CPU for each.
+func atTrueRate(b *testing.B, read func(int)) {
+	const perTick, tick = 4, 2 * time.Millisecond
 	cpu := func() int64 {
 		var used syscall.Rusage
 		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &used))
 		return used.Utime.Nano() + used.Stime.Nano()
 	}
-	for _, salt := range []byte{0, 1} {
-		b.Run(fmt.Sprint("salted=", salt > 0), func(b *testing.B) {
-			var all sync.WaitGroup
-			began, ticks := cpu(), time.Tick(tick)
-			for i := range b.N {
-				if i%perTick == 0 {
-					<-ticks
-				}
-				all.Go(func() {
-					q := &protocol.Query{Kind: protocol.QueryUpdate, Height: uint64(i), Salt: [16]byte{salt}}
-					found := finding{message: q.AnswerMessage(protocol.Hash{}, nil), batched: q.IsSalted()}
-					fixture.Must(services[0].gatherVotes(b.Context(), committee, ledger.Holder{}, q, found))
-				})
-			}
-			all.Wait()
-			b.ReportMetric(float64(cpu()-began)/1e3/float64(b.N), "cpu-µs/read")
+	var all sync.WaitGroup
+	workers, began, start := throttle.NewWorkers(b.Context()), cpu(), time.Now()
+	for i := range b.N {
+		if i%perTick == 0 {
+			time.Sleep(time.Until(start.Add(time.Duration(i/perTick) * tick)))
+		}
+		all.Add(1)
+		workers.Go(func() {
+			defer all.Done()
+			read(i)
 		})
 	}
+	all.Wait()
+	b.ReportMetric(float64(cpu()-began)/1e3/float64(b.N), "cpu-µs/read")
 }

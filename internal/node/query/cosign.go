@@ -60,8 +60,9 @@ type Cosigners struct {
 	lines   map[peer.ID]*throttle.Queue
 	own     *ownBatch // the one that is open, or nil
 
-	requests outboxes[*gathering]
-	replies  outboxes[unsigned]
+	requests  outboxes[*gathering]
+	replies   outboxes[unsigned]
+	unchecked outbox[unchecked] // callers' queries
 }
 
 // An expectation is how long a peer has lately taken to sign.
@@ -95,6 +96,7 @@ func NewCosigners() *Cosigners {
 		last:    uint64(time.Now().UnixNano()), // so that no reply to a previous run of this node is taken for a lie
 		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, usual: map[peer.ID]expectation{},
 		serving: map[peer.ID]map[uint64]context.CancelFunc{}, long: map[peer.ID]int{}, lines: map[peer.ID]*throttle.Queue{},
+		unchecked: outbox[unchecked]{send: beginCheck},
 	}
 }
 

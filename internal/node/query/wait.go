@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -28,14 +27,12 @@ func (s *Service) Wait(ctx context.Context, wait client.Wait, caller api.Waiter)
 	if _, err := s.Serving(); err != nil {
 		return client.Advice{}, err
 	}
-	var q *protocol.Query
-	gone := s.Gate.Check(ctx, throttle.Ordinary, func() {
-		if q, err = s.verifyQuery(wait.Query); err == nil {
-			q, err = watchOf(q)
-		}
-	})
-	if gone != nil || err != nil {
-		return client.Advice{}, cmp.Or(gone, err)
+	q, release, err := s.takeQuery(ctx, wait.Query)
+	if err == nil {
+		q, err = watchOf(q)
+	}
+	if release(); err != nil {
+		return client.Advice{}, err
 	}
 	pass, err := s.admit(q, len(wait.Query))
 	if err != nil {
