@@ -2,7 +2,6 @@ package peer
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,23 +17,16 @@ type star struct {
 	*Mesh
 	ids    []ID
 	oneWay [7]atomic.Int64
-
-	mu       sync.Mutex
-	arrivals map[time.Time]int
 }
 
 func newStar(t *testing.T) *star {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still on its way
-	s, addresses := &star{arrivals: map[time.Time]int{}}, map[ID]string{}
+	s, addresses := new(star), map[ID]string{}
 	network := &slownet.Network{OneWay: func(_, to string) time.Duration { return time.Duration(s.oneWay[to[0]-'0'].Load()) }}
 	var meshes []*Mesh
 	for i := range s.oneWay {
 		m := listen(t, Config{Network: network.Host(fmt.Sprint(i))})
-		m.Handle("news", func(ID, []byte) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.arrivals[time.Now()]++
-		})
+		m.Handle("news", func(ID, []byte) {})
 		meshes, s.ids, addresses[m.Self()] = append(meshes, m), append(s.ids, m.Self()), m.Address()
 	}
 	for _, m := range meshes {
