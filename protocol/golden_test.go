@@ -106,6 +106,7 @@ func vectors(t testing.TB) map[string][]byte {
 	result.Command, result.Balance = CommandID(sync), MaskBalance(-1320, HashOf(sync), firstOutcome.Height)
 	synced := confirm(result, firstOutcome, 7).Encode()
 	updateQuery, _, update := sampleUpdate(0, 3, 6)
+	saltedQuery, _, batched := batchedUpdate(1)
 	grant := confirm(grantOf(log, 3, 500), firstOutcome, 6)
 	successor := fixture.Committee(1, 4)
 	successor.Rules = 1
@@ -126,6 +127,7 @@ func vectors(t testing.TB) map[string][]byte {
 		"recall":       Command{Recall: slices.Collect(sampleOrder().Recalls(sampleOrder().ID(coop.Ledger), &coop.Charter.Bylaws))[1]}.Encode(coop.Ledger),
 		"accusation":   Command{Accusation: &Accusation{sync, twin.Sync(4, 4, Request{})}}.Encode(coop.Ledger),
 		"update_query": SignQuery(coop.Ledger, fixture.Key("phone"), *updateQuery), "update": update.Encode(),
+		"salted_query": SignQuery(coop.Ledger, fixture.Key("phone"), *saltedQuery), "batched_update": batched.Encode(),
 		"certificate":  grant.Certificate.Encode(),
 		"confirmation": grant.Encode(),
 		"handover":     handover.Encode(), "evidence": grant.Certificate.Evidence(coop.Ledger),

@@ -25,6 +25,11 @@ func TestNoBitOfASignedMessageCanChange(t *testing.T) {
 			_, err := coop.VerifyAnswer(fixture.Must(VerifyQuery(coop.Ledger, vectors["query"])), b)
 			return err
 		},
+		"salted_query": func(b []byte) error { _, err := VerifyQuery(coop.Ledger, b); return err },
+		"batched_update": func(b []byte) error {
+			_, err := coop.VerifyUpdate(fixture.Must(VerifyQuery(coop.Ledger, vectors["salted_query"])), b)
+			return err
+		},
 		"receipt": func(b []byte) error {
 			r, err := DecodeReceipt(b)
 			if err == nil {
