@@ -13,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -21,8 +22,9 @@ import (
 // f signatures, over links that are open and fast. Each peer looks the query up for itself.
 const (
 	// TopicCosign carries a request's number, a height and a query. The number alone withdraws the request.
+	// From version 4 of the rules it may carry several short requests, packed, after severalRequests.
 	TopicCosign peer.Topic = "cosign"
-	// TopicCosigned carries the number back, with a signature or, for a refusal, nothing.
+	// TopicCosigned carries the number back, with a signature or, for a refusal, nothing. Or it carries a batch: see batch.go.
 	TopicCosigned peer.Topic = "cosigned"
 
 	cosignTimeout = 10 * time.Second
@@ -42,6 +44,9 @@ const (
 	maxCosignBytes = 256 << 10
 )
 
+// severalRequests stands in the place of a request's number.
+const severalRequests = math.MaxUint64
+
 var errUnsigned = admission.Unavailable("too few of this node's peers have signed its answer; try another")
 
 // Cosigners keeps track of a node's requests for signatures, and of its peers'.
@@ -53,6 +58,11 @@ type Cosigners struct {
 	serving map[peer.ID]map[uint64]context.CancelFunc // by the peers' numbers
 	long    map[peer.ID]int                           // how many of those are long
 	lines   map[peer.ID]*throttle.Queue
+	own     *ownBatch // the one that is open, or nil
+
+	requests  outboxes[*gathering]
+	replies   outboxes[unsigned]
+	unchecked outbox[unchecked] // callers' queries
 }
 
 // An expectation is how long a peer has lately taken to sign.
@@ -68,6 +78,16 @@ func (e expectation) now() time.Duration {
 type cosignature struct {
 	from      peer.ID
 	signature []byte
+	// Of a batch, whose signature has been checked:
+	leaf protocol.Hash
+	path *protocol.Path
+}
+
+func (r cosignature) signs(message protocol.AnswerMessage) bool {
+	if r.path != nil {
+		return r.leaf == message.Leaf()
+	}
+	return len(r.signature) == len(protocol.Signature{}) && message.SignedBy(protocol.PublicKey(r.from), protocol.Signature(r.signature))
 }
 
 // NewCosigners starts with no requests under way.
@@ -76,6 +96,7 @@ func NewCosigners() *Cosigners {
 		last:    uint64(time.Now().UnixNano()), // so that no reply to a previous run of this node is taken for a lie
 		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, usual: map[peer.ID]expectation{},
 		serving: map[peer.ID]map[uint64]context.CancelFunc{}, long: map[peer.ID]int{}, lines: map[peer.ID]*throttle.Queue{},
+		unchecked: outbox[unchecked]{send: beginCheck},
 	}
 }
 
@@ -123,15 +144,20 @@ func (c *Cosigners) took(id peer.ID, wait time.Duration) {
 }
 
 func (c *Cosigners) hear(from peer.ID, message []byte) {
-	if len(message) < 8 {
-		return
+	if !c.hearBatch(from, message) && len(message) >= 8 {
+		if waiter := c.claim(from, message); waiter != nil {
+			waiter <- cosignature{from: from, signature: message[8:]}
+		}
 	}
+}
+
+// claim returns where to put a peer's one reply to the request whose number is in front of b, or nil if nobody waits for it.
+func (c *Cosigners) claim(from peer.ID, b []byte) chan<- cosignature {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if each := c.waiting[binary.BigEndian.Uint64(message)]; each[from] != nil {
-		each[from] <- cosignature{from, message[8:]}
-		delete(each, from)
-	}
+	each := c.waiting[binary.BigEndian.Uint64(b)]
+	defer delete(each, from)
+	return each[from]
 }
 
 // serve notes a peer's request, unless it has too many under way, or that very one.
@@ -183,6 +209,7 @@ type gathering struct {
 	mesh      *peer.Mesh
 	cosigners *Cosigners
 	request   []byte
+	packable  bool // every peer can read several requests in one message
 	expected  map[peer.ID]time.Duration
 	lookUp    time.Duration         // what this node's own took
 	unasked   []peer.ID             // the quickest first
@@ -193,10 +220,40 @@ type gathering struct {
 func (c *gathering) ask(more int) {
 	for ; more > 0 && len(c.unasked) > 0; more-- {
 		id := c.unasked[0]
-		if len(c.request) > shortCosign || !c.mesh.SendIfClear(id, TopicCosign, c.request) {
-			go c.cosigners.lineTo(id).Do(c.ctx, throttle.Ordinary, c.reader, func() { c.mesh.SendAndWait(id, TopicCosign, c.request) })
+		if mesh := c.mesh; len(c.request) > shortCosign {
+			c.sendInTurn(id)
+		} else {
+			c.cosigners.requests.of(id, func(all []*gathering) { sendShort(mesh, id, all) }).add(c, mesh.Linger())
 		}
 		c.asked[id], c.unasked, c.overdue = time.Now(), c.unasked[1:], time.After(c.patience(id))
+	}
+}
+
+func (c *gathering) sendInTurn(id peer.ID) {
+	go c.cosigners.lineTo(id).Do(c.ctx, throttle.Ordinary, c.reader, func() { c.mesh.SendAndWait(id, TopicCosign, c.request) })
+}
+
+// sendShort sends short requests together, unless the link is behind.
+func sendShort(mesh *peer.Mesh, id peer.ID, all []*gathering) {
+	messages, packable := make([][]byte, 0, len(all)), true
+	for _, c := range all {
+		if c.ctx.Err() == nil {
+			messages, packable = append(messages, c.request), packable && c.packable
+		}
+	}
+	if len(messages) == 0 {
+		return
+	} else if packable && len(messages) > 1 {
+		messages = [][]byte{append(binary.BigEndian.AppendUint64(nil, severalRequests), codec.Pack(messages)...)}
+	}
+	if mesh.SendIfClear(id, TopicCosign, messages[0]) {
+		for _, message := range messages[1:] {
+			mesh.Send(id, TopicCosign, message)
+		}
+		return
+	}
+	for _, c := range all {
+		c.sendInTurn(id)
 	}
 }
 
@@ -217,7 +274,7 @@ func (c *gathering) end() {
 func (c *gathering) judge(r cosignature, message protocol.AnswerMessage) bool {
 	defer delete(c.asked, r.from)
 	took := max(time.Since(c.asked[r.from])-c.lookUp, 0)
-	good := len(r.signature) == len(protocol.Signature{}) && message.SignedBy(protocol.PublicKey(r.from), protocol.Signature(r.signature))
+	good := r.signs(message)
 	if !good {
 		took += cosignSlack // Only a small penalty: a member can make honest peers refuse, and they must not then look dead
 	}
@@ -228,8 +285,10 @@ func (c *gathering) judge(r cosignature, message protocol.AnswerMessage) bool {
 // gatherVotes signs an answer, and has f peers sign it. It asks another for each that is slow or differs.
 func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee, reader ledger.Holder, q *protocol.Query, found finding) ([]protocol.Vote, error) {
 	self := s.Home.PublicKey()
-	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(self), Signature: found.message.Sign(s.Home.Key)}}
+	f, votes := committee.F(), append(make([]protocol.Vote, 0, committee.F()+2), protocol.Vote{Node: committee.Index(self)})
+	sign := s.Cosigners.signLater(s.Home.Key, found.message, found.batched)
 	if q.Alone {
+		sign(&votes[0])
 		return votes, nil
 	} else if found.guessed { // This node's own signature counts for nothing until an honest peer has signed.
 		if f++; f >= len(committee.Nodes) {
@@ -238,7 +297,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	c := &gathering{
-		ctx: ctx, reader: []any{q.Key, reader}, mesh: s.Mesh, cosigners: s.Cosigners,
+		ctx: ctx, reader: []any{q.Key, reader}, mesh: s.Mesh, cosigners: s.Cosigners, packable: committee.Rules >= 4,
 		lookUp: found.took, unasked: others(committee, self), asked: map[peer.ID]time.Time{},
 	}
 	number, expected, replies := s.Cosigners.open(c.unasked)
@@ -252,7 +311,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 		select {
 		case r := <-replies:
 			if c.judge(r, found.message) {
-				votes = append(votes, protocol.Vote{Node: committee.Index(protocol.PublicKey(r.from)), Signature: protocol.Signature(r.signature)})
+				votes = append(votes, protocol.Vote{Node: committee.Index(protocol.PublicKey(r.from)), Signature: protocol.Signature(r.signature), Path: r.path})
 			} else if refused++; refused > len(expected)-f { // Too few are left. An honest peer may refuse only because it is catching up.
 				return nil, errUnsigned
 			} else {
@@ -267,6 +326,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 		}
 	}
 	votes = votes[:committee.F()+1]
+	sign(&votes[0])
 	slices.SortFunc(votes, func(a, b protocol.Vote) int { return a.Node - b.Node })
 	return votes, nil
 }
@@ -291,7 +351,7 @@ func cosignRequest(ledger protocol.Hash, number, height uint64, q protocol.Query
 func (s *Service) ServeCosigning(ctx context.Context) {
 	workers := throttle.NewWorkers(ctx)
 	s.Mesh.Handle(TopicCosigned, s.Cosigners.hear)
-	s.Mesh.Handle(TopicCosign, func(from peer.ID, request []byte) {
+	s.Mesh.Handle(TopicCosign, eachRequest(func(from peer.ID, request []byte) {
 		if len(request) < 8 {
 			return
 		}
@@ -315,37 +375,55 @@ func (s *Service) ServeCosigning(ctx context.Context) {
 		workers.Go(func() {
 			defer release()
 			defer s.Cosigners.drop(from, number)
-			if signature := s.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:]); ctx.Err() == nil {
-				s.Mesh.Send(from, TopicCosigned, append(reply, signature...))
+			switch message, salted := s.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:]); {
+			case ctx.Err() != nil:
+			case message == nil:
+				s.Mesh.Send(from, TopicCosigned, reply)
+			default:
+				s.repliesTo(from).add(unsigned{number, message, salted}, s.Mesh.Linger())
 			}
 		})
-	})
+	}))
 }
 
-// cosign returns this node's signature of the answer at a height, or nil. The work counts against the peer's
+// eachRequest has handle see the requests of a message one by one.
+func eachRequest(handle func(peer.ID, []byte)) func(peer.ID, []byte) {
+	return func(from peer.ID, message []byte) {
+		if len(message) < 8 || binary.BigEndian.Uint64(message) != severalRequests {
+			handle(from, message)
+			return
+		}
+		requests, _ := codec.Unpack(message[8:], outboxSize) // only a liar's fails
+		for _, request := range requests {
+			handle(from, slices.Clone(request)) // or a short one would keep all the others in memory
+		}
+	}
+}
+
+// cosign returns what to sign for the answer at a height, or nil. The work counts against the peer's
 // share of the queue and not against the member, whose allowance a liar could otherwise use up everywhere.
-func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query []byte) (signature []byte) {
+func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query []byte) (message protocol.AnswerMessage, salted bool) {
 	session, err := s.Serving()
 	if err != nil || session.Committee().Index(protocol.PublicKey(from)) < 0 {
-		return nil
+		return nil, false
 	}
 	var q *protocol.Query
 	gone := s.Gate.Queue.Do(ctx, throttle.Ordinary, []any{from}, func() { q, err = protocol.DecodeQuery(s.Ledger, query) })
 	if gone != nil || err != nil || q.Node != protocol.PublicKey(from) {
-		return nil
+		return nil, false
 	}
 	// The peer picks the height only for an update.
 	if q.Kind != protocol.QueryUpdate && height != q.Height || s.reach(ctx, q, height) != nil {
-		return nil
+		return nil, false
 	}
 	reader, err := s.readerOf(q)
 	if err != nil {
-		return nil
+		return nil, false
 	}
 	_ = s.Gate.LookUp(ctx, reader, q.Key, []any{from}, func() { // if the peer has gone, it needs no signature
 		if found, err := s.lookUp(ctx, q, height, false); err == nil && !found.guessed {
-			signature = new(found.message.Sign(s.Home.Key))[:]
+			message = found.message
 		}
 	})
-	return signature
+	return message, q.IsSalted()
 }
