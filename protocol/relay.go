@@ -105,13 +105,16 @@ func (vr Verifier) After(v *Verified, tip uint64, head Hash) *Verified {
 	if s == nil || s.First > tip+1 || s.Last() < tip {
 		return nil
 	}
+	if s.First <= tip && v.HeadAt(tip) != head {
+		return nil
+	}
 	var m Command
 	switch {
 	case v.Sync != nil && v.Sync.From > 0 && s.First <= tip:
 		cut := *v.Sync
-		cut.Segment, m.Sync, vr = s.after(tip, head), &cut, vr.ForArchive() // If its head is the same, so is what was signed.
+		cut.Segment, m.Sync, vr = v.Entries(tip+1, s.Last()), &cut, vr.ForArchive() // If its head is the same, so is what was signed.
 	case v.relaySignature != nil && s.Last() > tip:
-		m.Relay = &Relay{v.Key, s.after(tip, head), s.First, *v.relaySignature}
+		m.Relay = &Relay{v.Key, v.Entries(tip+1, s.Last()), s.First, *v.relaySignature}
 	default:
 		return nil
 	}
@@ -119,23 +122,6 @@ func (vr Verifier) After(v *Verified, tip uint64, head Hash) *Verified {
 		return cut
 	}
 	return nil
-}
-
-// after returns the entries of a verified segment that follow entry tip, at which the log has a head.
-func (s *Segment) after(tip uint64, head Hash) Segment {
-	if tip < s.First {
-		return *s
-	}
-	rest := Segment{Device: s.Device, First: tip + 1, Prev: head, Count: int(s.Last() - tip)}
-	if rest.Count > 0 {
-		var e Entry
-		b := s.Data
-		for seq := s.First; seq <= rest.First; seq++ {
-			b, _ = PeekEntry(b, &e)
-		}
-		rest.Data = append(AppendEntry(make([]byte, 0, len(b)+128), &e, 0), b...)
-	}
-	return rest
 }
 
 // IsCut reports whether a node has left out some of the entries that the device sent.

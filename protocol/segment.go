@@ -75,27 +75,30 @@ type Move struct {
 
 var errMoreEntries = Errorf(Malformed, "the segment holds more entries than it says")
 
-// follow checks every entry under a version of the rules, and returns their moves and the head after the last.
-func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
+// follow checks every entry of s under a version of the rules. If all are good it gives v the segment, with its moves, marks and head.
+func (v *Verified) follow(s *Segment, rules int) (err error) {
 	var e Entry
 	log, b := newChain(s.Prev), s.Data
-	moves = make([]Move, 0, min(s.Count, len(b)))
+	moves, marks := make([]Move, 0, min(s.Count, len(b))), make([]mark, 0, min(s.Count, len(b))/marksEvery)
 	for range s.Count {
 		encoded := b
 		if b, err = PeekEntry(b, &e); err != nil {
-			return nil, head, err
+			return err
 		} else if err = e.Check(); err != nil {
-			return nil, head, err
+			return err
 		} else if e.Extension != "" && e.Extension.rules() > rules {
-			return nil, head, errLaterRules
+			return errLaterRules
 		}
 		moves = append(moves, Move{e.To, e.Refund.Seq != 0, e.Amount})
-		log.add(encoded[:len(encoded)-len(b)], e.Time)
+		if log.add(encoded[:len(encoded)-len(b)], e.Time); len(moves)%marksEvery == 0 {
+			marks = append(marks, mark{log.head(), len(s.Data) - len(b), e.Time})
+		}
 	}
 	if len(b) > 0 {
-		return nil, head, errMoreEntries
+		return errMoreEntries
 	}
-	return moves, log.head(), nil
+	v.Segment, v.Moves, v.marks, v.Head = s, moves, marks, log.head()
+	return nil
 }
 
 func (s *Segment) walkPlace(c *codec.Codec) {

@@ -52,6 +52,29 @@ func applyBurst(b *testing.B, before, levy p.Levy) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*syncs*spends), "ns/spend")
 }
 
+// BenchmarkApplyOverlaps has each log come twice, first its half and then whole, as when two nodes are handed it at once.
+func BenchmarkApplyOverlaps(b *testing.B) {
+	const syncs, spends = 200, 500
+	w := newWorld(b)
+	var burst [][]byte
+	for range syncs {
+		d := w.open(1e6, 1).phones[0]
+		d.sync(0)
+		for n := range spends {
+			if d.Add(fixture.Spend(1, 1)); n == spends/2 || n == spends-1 {
+				burst = append(burst, d.request(0))
+			}
+		}
+	}
+	verified := verify(b, burst)
+	for b.Loop() {
+		l := w.Clone()
+		l.Apply(l.Height()+1, w.now, verified)
+		equal(b, l.SpendCount(), syncs*spends)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*syncs*spends), "ns/spend")
+}
+
 // BenchmarkUpdate times the ledger's part of an update about 500 receipts, at a height some syncs ago.
 func BenchmarkUpdate(b *testing.B) {
 	const syncs, spends, perBlock = 4000, 500, 100

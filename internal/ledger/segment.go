@@ -66,28 +66,3 @@ func withinGrant(moves []protocol.Move, escrow protocol.Amount) []protocol.Move 
 	}
 	return moves
 }
-
-// headAt is s.HeadAt, without hashing again in the usual cases.
-func headAt(s *protocol.Segment, seq uint64, last protocol.Hash) protocol.Hash {
-	switch seq {
-	case s.Last():
-		return last
-	case s.First - 1:
-		return s.Prev
-	}
-	return s.HeadAt(seq)
-}
-
-// slice returns entries first to last of s.
-func slice(s *protocol.Segment, first, last uint64) protocol.Segment {
-	if first == s.First && last == s.Last() {
-		return *s
-	}
-	entries := make([]protocol.Entry, 0, last-first+1)
-	for seq, e := range s.All() {
-		if first <= seq && seq <= last {
-			entries = append(entries, e)
-		}
-	}
-	return protocol.NewSegment(s.Device, first, s.HeadAt(first-1), entries)
-}

@@ -31,7 +31,7 @@ func (s *state) contradictsWaiting(d *device, v *protocol.Verified) bool {
 	if seq <= d.tip || seq+1 < v.Segment.First {
 		return false
 	}
-	head := headAt(v.Segment, seq, v.Head)
+	head := v.HeadAt(seq)
 	return waitingHead(head[:]) != s.waitingHeadsOf(d)[seq-d.tip-1]
 }
 
