@@ -103,6 +103,14 @@ func (e *Engine) Status() Status {
 	return status
 }
 
+// Peers is Status().Peers, cheaply enough to ask for every command.
+func (e *Engine) Peers() int {
+	if v := e.voter.Load(); v != nil {
+		return v.Connected()
+	}
+	return 0
+}
+
 // Proved is the highest height that the peers showed to be decided when the node joined, and false until it has.
 func (e *Engine) Proved() (height uint64, joined bool) {
 	if v := e.voter.Load(); v != nil {

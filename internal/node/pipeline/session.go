@@ -116,7 +116,7 @@ func (s *Session) Backlog() int { return s.pending.Backlog() }
 // QuorumInReach returns a refusal if too few nodes are in reach to confirm anything, so that callers do not wait in vain.
 func (s *Session) QuorumInReach() error {
 	committee := s.roster.Committee()
-	if reached := s.engine.Status().Peers + 1; reached < committee.Quorum() {
+	if reached := s.engine.Peers() + 1; reached < committee.Quorum() {
 		return admission.Unavailable("only %d of the committee's %d nodes are in reach of each other, and it takes %d; try again later",
 			reached, len(committee.Nodes), committee.Quorum())
 	}
