@@ -117,3 +117,23 @@ func FuzzSignedTail(f *testing.F) {
 		}
 	})
 }
+
+func TestAHandInGetsOneVerdictAloneAndInABatch(t *testing.T) {
+	log := logOfPayments(5)
+	raw := log.HandIn(0, 5)
+	alone := fixture.Must(coop.Verifier.Verify(raw))
+	require.NotNil(t, alone.Segment)
+	for i := range raw {
+		changed := slices.Clone(raw)
+		changed[i] ^= 1
+		require.Equal(t, []*Verified{alone, nil, alone}, coop.Verifier.VerifyAll([][]byte{raw, changed, raw}), "byte %d", i)
+	}
+}
+
+func BenchmarkShortHandIns(b *testing.B) {
+	commands := slices.Repeat([][]byte{logOfPayments(5).HandIn(0, 5)}, 64)
+	for b.Loop() {
+		coop.Verifier.VerifyAll(commands)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(commands)), "ns/hand-in")
+}
