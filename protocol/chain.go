@@ -5,6 +5,7 @@ import (
 	"encoding"
 	"encoding/binary"
 	"hash"
+	"sync"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
@@ -35,9 +36,16 @@ type chain struct {
 
 var padding = [sha256.BlockSize]byte{0x80}
 
-func newChain(head Hash) chain {
+// chains are used again, since making one takes as long as hashing a short log.
+var chains = sync.Pool{New: func() any {
 	hasher := sha256.New()
-	return chain{hasher, hasher.(encoding.BinaryAppender), append(make([]byte, 0, 2*sha256.BlockSize), head[:]...), make([]byte, 0, 128)}
+	return &chain{hasher, hasher.(encoding.BinaryAppender), make([]byte, sha256.Size, 2*sha256.BlockSize), make([]byte, 0, 128)}
+}}
+
+func newChain(head Hash) *chain {
+	c := chains.Get().(*chain)
+	copy(c.message, head[:])
+	return c
 }
 
 func (c *chain) head() Hash { return Hash(c.message) }

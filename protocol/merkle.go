@@ -8,10 +8,7 @@ import (
 
 // Leaf returns the hash by which a result stands in its block's tree.
 func (r *Result) Leaf() Hash {
-	return HashOf(encode(func(c *codec.Codec) {
-		c.Fixed([]byte{0})
-		r.walk(c)
-	}))
+	return HashOf(codec.Append(make([]byte, 1, 224), r.walk)) // after a zero; the room is for a sync's result
 }
 
 func branch(left, right Hash) Hash {

@@ -79,6 +79,7 @@ var errMoreEntries = Errorf(Malformed, "the segment holds more entries than it s
 func (v *Verified) follow(s *Segment, rules int) (err error) {
 	var e Entry
 	log, b := newChain(s.Prev), s.Data
+	defer chains.Put(log)
 	moves, marks := make([]Move, 0, min(s.Count, len(b))), make([]mark, 0, min(s.Count, len(b))/marksEvery)
 	for range s.Count {
 		encoded := b

@@ -127,3 +127,19 @@ func BenchmarkColdUpdate(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkSmallSyncs takes a block of short logs through the stages that every node runs, but for their signatures.
+func BenchmarkSmallSyncs(b *testing.B) {
+	w := newWorld(b)
+	var commands [][]byte
+	for range 500 {
+		d := w.open(1e6, 2).phones[0]
+		d.sync(0)
+		d.Add(fixture.Spend(1, 1), fixture.Spend(2, 1))
+		commands = append(commands, d.request(0))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		w.Clone().Apply(w.Height()+1, w.now, coop.Verifier.ForArchive().VerifyAll(commands))
+	}
+}

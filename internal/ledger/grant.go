@@ -129,11 +129,15 @@ func (l *Ledger) spare(id protocol.AccountID) protocol.Amount {
 // household gathers what the policy needs to know of a device's account. The device must not be lost,
 // or the account could have more members than a household has room for.
 func (l *Ledger) household(id protocol.DeviceID, request protocol.Request) *household {
+	return l.describe(new(household), id, request) // This is inlined, so the household stays on its caller's stack.
+}
+
+func (l *Ledger) describe(h *household, id protocol.DeviceID, request protocol.Request) *household {
 	self := l.devices.at(id)
 	a, main := l.accounts.at(self.account), l.mainOf(self.account)
 	dues := l.duesOwed(self.account)
 	free := l.spare(self.account) - dues
-	h := &household{free: max(-mostFree, min(free, mostFree)), ordinary: max(ordinaryLimits*a.setLimit, smallEarnings), peak: request.Peak, fetch: request.Fetch, size: 1}
+	*h = household{free: max(-mostFree, min(free, mostFree)), ordinary: max(ordinaryLimits*a.setLimit, smallEarnings), peak: request.Peak, fetch: request.Fetch, size: 1}
 	h.dues = min(dues, mostFree)
 	h.members[0] = member{self.demand, self.escrow, l.capLeft(self), id == main}
 	for n, d := range l.devicesOf(self.account) {

@@ -31,13 +31,14 @@ func (t *totals) RushLasts(quiet protocol.Period) bool {
 // countTowardsRush is called before a sync, and done after it. The sync's spends count only if it wins a grant,
 // and its account has won none within paceRest. So one member cannot cause a rush, however often its devices sync.
 func (l *Ledger) countTowardsRush(id protocol.DeviceID) (done func()) {
-	before, rested := *l.devices.at(id), true
+	before, rested := l.devices.at(id), true
+	granted, tip := before.granted, before.tip
 	for _, d := range l.devicesOf(before.account) {
 		rested = rested && d.since.Add(paceRest) <= l.now
 	}
 	return func() {
-		if d := l.devices.at(id); rested && d.granted != before.granted {
-			l.pace = min(l.pace+min(d.tip-before.tip, maxPaceStep), maxPace)
+		if d := l.devices.at(id); rested && d.granted != granted {
+			l.pace = min(l.pace+min(d.tip-tip, maxPaceStep), maxPace)
 		}
 	}
 }
