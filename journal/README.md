@@ -133,6 +133,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The lab](lab.md) | Real devices and fresh connections, on a schedule that never waits for the committee. |
 | [Receipts in the lab](receipts-in-the-lab.md) | Payees draw their receipts from the seed, and the checker adds them up. The whole reconnect, before it was made fast. |
 | [The whole burst, with real payments](the-whole-burst.md) | The refills kept up, and the returns collapsed. What small runs had hidden. |
+| [A cheaper lab](a-cheaper-lab.md) | TLS keys and likely receipts are made before time 0, and a returning device resumes its sessions. |
 | [An honest lab](an-honest-lab.md) | Devices pay and sync as a wallet does, and a test holds them to it. |
 | [A process for each device](a-process-for-each-device.md) | A light program for devices, a run that outlives a lost machine, and its rehearsals. |
 | [The first measurements](first-measurements.md) | Every run of the first version, whose devices held no receipts. |

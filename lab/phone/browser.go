@@ -41,7 +41,7 @@ func Handshake(rtt time.Duration, kbits float64) time.Duration {
 	return 3*rtt + time.Duration(4000*8/kbits*float64(time.Millisecond))
 }
 
-// A forgetful cache has the node issue a ticket, as it does to a browser, and never resumes with it.
+// A forgetful cache has the node issue a ticket, as it does to a browser, and keeps none. A Browser has Tickets instead.
 type forgetful struct{}
 
 func (forgetful) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
