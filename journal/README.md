@@ -99,6 +99,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Waiting by notices, and not by timers](notices.md) | A device waits for as long as f+1 nodes sign that it should, so a long line adds no work. |
 | [The burst's last receipt](the-last-receipt.md) | Payees read during a long rush, and take their fates before their news. The node forecasts the end. |
 | [The full size](full-size.md) | On separate machines: the whole federation, which misses its targets, the whole burst in one second, and a process for each of 200,000 devices. |
+| [The whole federation, with one visit](the-whole-federation.md) | On separate machines: whether the targets hold now that payees hand in at once, and what limits a node there. |
 | [Storms of connections](storms.md) | How the whole federation collapsed twice. The slower the nodes are, the fewer connections a device now makes. |
 | [A second opinion](a-second-opinion.md) | A waiting payee moves to another node, or reads, so that a liar delays its news by 110 s at most. |
 | [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |
