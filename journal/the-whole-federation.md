@@ -19,3 +19,91 @@ One 32-core machine is full at a tenth of `federation.json`, and more than half 
 ## The fewest machines
 
 [Five earlier runs](full-size.md) found that twelve machines of 8 cores were too few for the devices, and that eighteen were enough. So this run has seven nodes, eighteen machines for devices and a desk.
+
+## The first run jammed
+
+This was a6f840cf with seed 5300101, and took 61 core-hours. Node 5 was a slow liar from time 0. Node 3 fell silent and lost power at 29 s, was started at 90 s, and was voting at 121 s.
+The machines are virtual, and their network runs on their own cores. Each had 20,000 files for a process and 16,384 local ports.
+
+**The table does not hold, and the waits are far longer than in the last run with the lobby.** That run was on other machines, whose stolen time we do not know.
+
+| | Target | This run | [The fifth run](full-size.md#the-fifth-run-had-better-waves-and-a-worse-end), at d92774d5 |
+|---|---|---|---|
+| Informed, p99 | 5 s | **237 s** | 14.0 s |
+| Every vendor informed | 15 s | **326 s** | 19 s at p99 |
+| All of a device's receipts settled, p99 | 120 s | **406 s** | not measured |
+| The last receipt, after the end | 30 s | **0.1% open after two minutes** | 13.3% open |
+| An honest node's memory | 8 GiB | 4.0 GiB | 3.8 GiB |
+| Promises | all | **two broken** | one broken |
+
+`receipts_settle` was broken, with 43,270 of 43.2 million receipts open. So was `eventually_confirmed`: 358 of the workload's syncs and 6,152 closing ones were unfinished, and 84 logs were not confirmed to their ends.
+Both promises are about time. No other was broken, and no spend was refused.
+
+| Who | Devices | Unfinished | The wait: median; p99 | Informed: median; p99 | Settled: median; p99 | In one visit | Returns; connections, each |
+|---|---|---|---|---|---|---|---|
+| The first wave | 498,727 | 103 | 7.2; 266 s | 8.4; 272 s | 332; 415 s | 1% | 6.2; 18.4 |
+| The second wave | 401,489 | 145 | 28.9; 168 s | 31.0; 172 s | 176; 281 s | 6% | 3.2; 9.9 |
+| Rural devices | 100,152 | 110 | 26.1; 294 s | 28.2; 299 s | 168; 392 s | 22% | 2.3; 10.4 |
+| Vendors | 200 | 0 | 7.9; 129 s | 9.7; 234 s | 375 s; never | 0% | 8.0; 23.8 |
+
+### Two things spoil these times
+
+- **The host took half of three honest nodes' cores.** From 36 to 84 s it stole about 4 of 8 from nodes 0, 1 and 4, 2.4 from the liar, 1.1 from node 2 and 0.6 from node 6. With node 3 off, those three were most of the honest nodes.
+  From 216 s no node lost more than 1.2 on average. So this run cannot say whether seven whole machines would have begun the jam. It does show that nearly whole ones take over two minutes to leave it.
+- **The lab was full.** It lets only so many devices have signal at once, and 3.6 million of 5.6 million actions waited for a place. Refills wait there in one line with returns, so some of their wait is the lab's, and real devices would have made a larger crowd.
+  The devices' machines had 2.4 to 3.8 cores idle on average, but the busiest had as little as 0.1. The host stole up to 1.6 from them on average, and their processes waited 2.2 times as long as they ran.
+
+### The timeline
+
+These are for each second, and for all seven nodes together. Commands are syncs and hand-ins. The packets are those dropped at a full listen queue.
+
+| Seconds | New devices | Commands | Reads | Connections: dialled; accepted | Packets dropped | Blocks | Node 6's cores: used; idle |
+|---|---|---|---|---|---|---|---|
+| 12 to 24 | 8,600 | 8,400 | 9,500 | 24,000; 18,000 | 12,000 | 4.8 | 5.0; 1.0 |
+| 24 to 36 | 8,600 | 5,600 | 8,900 | 35,000; 15,000 | 79,000 | 3.7 | 4.1; 1.7 |
+| 36 to 84, with node 3 off | 8,600 until 60 s | 3,900 | 6,500 | 32,000; 7,700 | 233,000 | 2.8 | 3.7; 2.1 |
+| 84 to 132 | 330 until 120 s | 1,900 | 9,000 | 35,000; 18,000 | 223,000 | 3.6 | 4.3; 1.5 |
+| 132 to 216 | 7,000 until 180 s | 4,900 | 11,900 | 38,000; 18,000 | 248,000 | 5.7 | 4.3; 1.1 |
+| 216 to 240 | 330 | 2,000 | 16,200 | 37,000; 22,000 | 216,000 | 6.8 | 4.8; 0.9 |
+| 240 to 336 | 330 until 300 s | 580 | 20,400 | 45,000; 29,000 | 245,000 | 6.7 | 4.9; 0.8 |
+| 336 to 372 | 0 | 930 | 22,800 | 28,000; 29,000 | 101,000 | 8.1 | 4.9; 1.1 |
+| 372 to 408 | 0 | 2,700 | 18,200 | 15,000; 16,000 | 0 | 9.4 | 4.4; 1.7 |
+
+The queues of the nodes that were short of cores overflowed in the first 15 s. Before the power was cut, all were overflowing. Over 12 s, a line carried at most 300 Mbit/s in and 260 out.
+
+### Where a node's time goes
+
+These are profiles of 10 s on node 6, which kept most of its cores. The virtual network's tunnel took another 0.8 of a core.
+
+| From | 15 s | 45 s | 150 s | 200 s | 300 s |
+|---|---|---|---|---|---|
+| Cores | 4.8 | 3.3 | 3.9 | 4.5 | 4.6 |
+| Handshakes | 22% | 21% | 20% | 19% | 32% |
+| Its own reads | 15% | 19% | 18% | 16% | 21% |
+| Signing other nodes' reads | 11% | 15% | 15% | 14% | 10% |
+| Collecting garbage | 17% | 12% | 17% | 17% | 15% |
+| Accepting, HTTP and closing | 11% | 10% | 10% | 11% | 13% |
+| Checking syncs | 10% | 6% | 7% | 6% | 1% |
+| Applying, saving and indexing | 7% | 8% | 5% | 8% | 1% |
+| Consensus and the links | 5% | 5% | 5% | 4% | 4% |
+
+At 15 s that is about 570 µs for each device that the committee served. Syncs themselves, in the last three rows, are never more than 22%.
+
+### What limits it
+
+1. **Payees who are put off keep the doors full.** Devices came back 4.57 million times, and handed in only 256,000 receipts. Each return costs a handshake and a signed read, and waits in the same listen queue as refills.
+   We infer from the code that this feeds itself. Once a node's load passes a quarter, callers at its door count as a backlog of refills, and a full queue shrinks the room to its least. Payees are then put off for 8 to 45 s, and their returns fill the queue.
+   Commands rose sevenfold, to 4,100 a second, once the queues had emptied. We did not sample the room itself. This is [bug 1500](bugs/1500-a-crowd-kept-its-own-overload-going.md).
+2. **With a node off, the door is paced while cores stand idle.** Blocks fell to 2.8 a second, and a node's load swung between 0.2 and 2.8. The gap between callers grows with the cube of that, and holds back readers too.
+   Node 6 accepted about 1,800 connections a second with two cores idle. Two of node 0's four lists of goroutines had its accepting loop asleep in that gap.
+3. **There is no headroom even before a fault.** At the first wave's rate a node had one core idle. In a trace of one second at 160 s, node 0's accepting loop spent 0.49 s waiting for a processor after it had yielded.
+
+Memory, the lines and applying blocks were not limits.
+
+### Mistakes and wrong guesses
+
+- **A tenth of the size misled us again.** There the wave is over in six seconds, before any payee returns, and 99% were informed in 9 to 11 s.
+- **We did not look at stolen time until the run was half over.** It was mostly under 0.6 of a core during the enrolment, and came and went during the set-up. Every later run should give it for each node.
+- **We first read the late rise in `syncs_total` as refills that had been shut out,** and passed that on. The counter includes hand-ins. It had passed a million by 276 s, and the check showed how few hand-ins there had been.
+- **We judged the devices' machines by their idle time,** and so missed that the lab was holding devices back. Only the final report says so.
+- **We sampled nothing about the room,** since a node has no metric for its window or for the devices that it puts off. So the main cause is an inference.

@@ -22,7 +22,8 @@ The nodes had 20,000 descriptors each. [Storms of connections](../storms.md#thos
 Devices make about three quarters more connections during the rush, mostly because a node with no forecast of its end asks payees back within 2 to 20 s. Asking them back later removed about 70% of the extra ones, but was not run to the end, and is not in the code.
 On [three tenths of the federation](../the-main-job-under-faults.md), c82abb43 does much better than the release.
 
-**Since [one visit](../one-visit.md),** there are no seats, and no crowd at the end of a rush. The figures above are of the design before it. The whole federation has not been run again.
+**Since [one visit](../one-visit.md),** there are no seats, and no crowd at the end of a rush. The figures above are of the design before it.
 Payees that have been put off can still fill the nodes' doors when they return. In the model, with 100 s of work and two nodes silent, the last one read after more than two minutes in 9 of 48 crowds, and after 132 s at worst.
+On [the whole federation at a6f840cf](../the-whole-federation.md), they came back 4.57 million times and kept the listen queues full for over five minutes. Refills waited behind them, and 99% were informed only after 237 s. The host had taken half of three nodes' cores in the first wave. No test shows that jam yet.
 
 **Test.** `client/crowd_test.go`, `TestAFullDoorLetsADeviceFinishItsSyncButNotStayOn` and `TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort` cover what is mended. `TestPayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime` is expected to fail, and shows the first of those two. Only `bench/payees.py` shows the second.
