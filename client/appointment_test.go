@@ -231,10 +231,9 @@ func TestAPayeeThatIsPutOffStaysAwayForASecondAtLeastAndAtFirstOnlyBriefly(t *te
 func TestAPayeeWhoseRefillWasOneOfVeryManyMayBeSentAwayForLongAtOnce(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		o := newShortage(n)
-		n.Pad(500)
+		n.crowd(300)
 		first := o.visit(nil)
 		require.InDelta(t, 42, first.ComeBack.Seconds(), 6)
-		n.Pad(0)
 		require.Greater(t, o.visit(first.Appointment).ComeBack, 16*time.Second, "its return has no refill, and it forgets the crowd")
 	})
 }

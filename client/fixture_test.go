@@ -190,6 +190,14 @@ func (n *network) rush() {
 	n.count()
 }
 
+// crowd has so many new syncs confirmed in the block of the next command.
+func (n *network) crowd(syncs int) {
+	m := n.newMember(1000)
+	for range syncs {
+		n.Accompany(fixture.Must(m.Ask(0)).Command)
+	}
+}
+
 func (m member) account() protocol.AccountID { return m.Identity().Account }
 
 func (m member) backup() member {

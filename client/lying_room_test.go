@@ -239,7 +239,7 @@ func TestTwoLiarsWhoPassARefillOffAsOneOfACrowdHoldAShopUpFor110SecondsAtMost(t 
 				o := newOutage(n, false).sellTo(118)
 				n.rush()
 				n.set(roomy, all...)
-				n.Pad(500)
+				n.crowd(300)
 				o.meets(slowly(900*ms, first), slowly(7900*ms, second))
 				o.luck = func(n int64) int64 { return n - 1 } // so that each wait is the longest
 				began := time.Now()

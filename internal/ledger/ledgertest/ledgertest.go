@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"log"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -53,7 +52,7 @@ type Committee struct {
 	now      time.Time
 	latest   protocol.Certificate // with no votes until someone asks for it
 	history  history
-	padding  int
+	company  []*protocol.Verified
 }
 
 // NewKey draws a key at random.
@@ -194,11 +193,11 @@ func (c *Committee) Submit(command []byte) (*protocol.Confirmation, error) {
 	return c.submit(command, false)
 }
 
-// Pad has each later sync followed by so many copies, so that its block is as large as a crowd's.
-func (c *Committee) Pad(copies int) {
+// Accompany puts a command in the block of the next that is submitted.
+func (c *Committee) Accompany(command []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.padding = copies
+	c.company = append(c.company, fixture.Must(c.verifier.Verify(command)))
 }
 
 // HandIn takes a hand-in that came with a query. It relays one that would simply confirm.
@@ -218,10 +217,8 @@ func (c *Committee) submit(command []byte, withQuery bool) (*protocol.Confirmati
 		tip, head := c.ledger.EndOf(v.Device)
 		v = cmp.Or(c.verifier.After(v, tip, head), v)
 	}
-	block := []*protocol.Verified{v}
-	if v.Sync != nil {
-		block = slices.Repeat(block, 1+c.padding)
-	}
+	block := append([]*protocol.Verified{v}, c.company...)
+	c.company = nil
 	return c.apply(block...).Confirmation(0, c.certify()), nil
 }
 
