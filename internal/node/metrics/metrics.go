@@ -21,6 +21,7 @@ type Metrics struct {
 	Admit, Consensus, Verify, Apply, Save, Confirm, Total, Read Stage
 
 	Syncs          atomic.Uint64
+	PutOff         prometheus.Counter
 	requests, lies *prometheus.CounterVec
 }
 
@@ -55,6 +56,7 @@ func New() *Metrics {
 	m.lies = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "lies_total", Help: "Things from peers that were found false: a vote, an equivocation or gossip in the engine, a command in a block, or a catch_up reply.",
 	}, []string{"kind"})
+	m.PutOff = factory.NewCounter(prometheus.CounterOpts{Name: "put_off_total", Help: "Answers that told a payee to come back later, for want of room for its hand-ins."})
 	// So that a dashboard shows none, and not a gap.
 	m.lies.WithLabelValues("vote")
 	m.requests.WithLabelValues("submit", "ok")
