@@ -1,7 +1,7 @@
 # A cheaper lab
 
 On one machine of 32 cores, the lab took more CPU than all seven nodes: 700 s for a tenth of `federation.json`, and 3,400 s for the whole of `reconnect.json`. So it starved the nodes that it measured.
-We aimed for half, with the same traffic and every answer still checked. **We reached about 0.7 in both workloads.**
+We aimed for half, with the same traffic and every answer still checked. **We reached about three quarters in both workloads.**
 
 ## How it was measured
 
@@ -11,17 +11,18 @@ Nothing was run at the whole size. These are all such pairs, with the old lab fi
 | Workload; scale; time scale | The lab's CPU, s | A node's CPU, s | Connections | Bytes up; down |
 |---|---|---|---|---|
 | Burst; 0.008; 0.08 | 27 and 19 | 10.2 and 10.1 | 1.76 and 1.77 | 29,013 and 28,413; 15,521 and 15,411 |
+| The same, again | 26 and 19 | 10.0 and 10.0 | 1.72 and 1.74 | 28,070 and 28,911; 15,397 and 15,393 |
 | Federation; 0.0012; 0.25 | 12 and 9 | 10.1 and 10.0 | 1.66 and 1.61 | 9,231 and 9,065; 11,224 and 11,049 |
 | Federation, overloaded; 0.003; 0.06 | 32 and 28 | 10.2 and 10.4 | 3.23 and 3.88 | |
 | Federation, overloaded; 0.002; 0.12 | 18 and 22 | 7.5 and 8.4 | 2.83 and 5.19 | |
 | The same, again | 25 and 17 | 8.1 and 7.8 | 4.53 and 3.77 | |
 
-The burst's pair made more receipts beforehand than the lab now does, and the third pair came before the last changes too.
+The burst's first pair made more receipts beforehand than the lab now does. The first overloaded pair came before the last changes too.
 Overloaded runs differ by chance in how many copies their devices send. For each connection, the new lab took 0.73, 0.67 and 0.82 of the old one's time.
 
 ## What each change gains
 
-The times are one worker's, from the profiles of the first two pairs. Each change is to functions of its own.
+The times are one worker's, from the profiles of each workload's first pair. Each change is to functions of its own.
 
 | Change | Before | After |
 |---|---|---|
