@@ -3,6 +3,9 @@
 On one machine of 32 cores, the lab took more CPU than all seven nodes: 700 s for a tenth of `federation.json`, and 3,400 s for the whole of `reconnect.json`. So it starved the nodes that it measured.
 We aimed for half, with the same traffic and every answer still checked. **We reached about three quarters in both workloads.**
 
+**Two of these changes were then taken out,** so the lab is dearer than these figures say. The lab's own TLS client shared its keys among devices, which is less than a wallet does, and [that had ruled one out before](the-last-receipt.md).
+It is kept as [a patch](a-cheaper-lab-tls.patch), and devices resume through `crypto/tls`. Decoding the last account less often searched its stored JSON for a field's name, which a change of format would have broken silently.
+
 ## How it was measured
 
 We had five cores of a busy machine, on which the same run varied by a third. So the old lab (a6f840cf) and the new ran at the same time, on the same cores, with `bench/settling.sh` and two workers each.
@@ -38,7 +41,7 @@ The dealing of receipts in the set-up now has eight threads. [The whole burst](t
 ### TLS
 
 Two fifths of a client's handshake went on making its keys, and `crypto/tls` cannot be given any. uTLS can, but its version 1.8.2 then makes the X25519 agreement twice, which costs much of the gain.
-So [the lab has a client of its own](../lab/phone/handshake.go). It takes down one hello of `crypto/tls`, puts its process's keys in it, and sends that with fresh random numbers. A test holds its bytes each way equal to the library's.
+So the lab had a client of its own. It takes down one hello of `crypto/tls`, puts its process's keys in it, and sends that with fresh random numbers. A test holds its bytes each way equal to the library's.
 
 It still makes the agreement, decapsulates, and checks the node's signature, which are four fifths of what is left. A secret key of 1 would make the first free, and the lab trusts no certificate anyway. We kept them, since a browser does them.
 

@@ -1,7 +1,6 @@
 package sales
 
 import (
-	"bytes"
 	"iter"
 	"slices"
 
@@ -104,10 +103,7 @@ func (t *Table) audienceOf(s *Sale) protocol.Audience {
 
 // ownAudience says whether this device is a till for staff. One that has not read its account cannot say.
 func (t *Table) ownAudience() protocol.Audience {
-	// It is wanted for each receipt, and the account is slow to decode. Both of the marks below end so, and are left out unless they are set.
-	if t.audience == 0 && t.HasHeard() && !bytes.Contains(t.store.Get([]byte{theAccount}), []byte(`_only"`)) {
-		t.audience = protocol.NotForStaff
-	} else if t.audience == 0 {
+	if t.audience == 0 { // it is wanted for each receipt, and the account is slow to decode
 		view := t.LastHeard().Account
 		if view == nil {
 			return protocol.Unsaid

@@ -99,11 +99,6 @@ func (t *Table) LastHeard() (h Heard) {
 	return h
 }
 
-// HasHeard reports whether LastHeard has the account, which is slow to decode.
-func (t *Table) HasHeard() bool {
-	return bytes.HasPrefix(t.store.Get([]byte{theAccount}), []byte(`{"account":`))
-}
-
 // Hear makes a change to that, and keeps a view with it unless that is nil or another program has kept a newer one.
 // After a rollback, the newer one may have the lower height.
 func (t *Table) Hear(view *protocol.AccountView, change func(*Heard)) {

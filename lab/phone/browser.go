@@ -1,7 +1,7 @@
 package phone
 
 import (
-	"cmp"
+	"bufio"
 	"context"
 	"crypto/tls"
 	"io"
@@ -41,7 +41,7 @@ func Handshake(rtt time.Duration, kbits float64) time.Duration {
 	return 3*rtt + time.Duration(4000*8/kbits*float64(time.Millisecond))
 }
 
-// A forgetful cache has the node issue a ticket, as it does to a browser, and keeps none. A Browser has Tickets instead.
+// A forgetful cache has the node issue a ticket, as it does to a browser, and never resumes with it.
 type forgetful struct{}
 
 func (forgetful) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
@@ -50,9 +50,9 @@ func (forgetful) Put(string, *tls.ClientSessionState)        {}
 // A Browser is a client.Transport that costs a node what a wallet's does. The caller must Close it.
 type Browser struct {
 	*wire.Browser
-	tcp func(ctx context.Context, network, address string) (net.Conn, error)
-	// Tickets may be set before the first call, to those that an earlier browser was given.
+	// Tickets may be replaced before the first call, with those of an earlier visit.
 	Tickets *Tickets
+	tcp     func(ctx context.Context, network, address string) (net.Conn, error)
 
 	mu     sync.Mutex
 	idle   map[protocol.PublicKey][]*conn
@@ -61,7 +61,7 @@ type Browser struct {
 
 // NewBrowser returns a browser with no connection open, like that of a wallet which was open when signal came back.
 func NewBrowser(tcp func(ctx context.Context, network, address string) (net.Conn, error)) *Browser {
-	b := &Browser{tcp: tcp, Tickets: new(Tickets), idle: map[protocol.PublicKey][]*conn{}}
+	b := &Browser{Tickets: new(Tickets), tcp: tcp, idle: map[protocol.PublicKey][]*conn{}}
 	b.Browser = wire.NewBrowser(b.carry, "")
 	return b
 }
@@ -103,19 +103,13 @@ func (b *Browser) carry(ctx context.Context, node protocol.Node, request []byte)
 	if err != nil {
 		return nil, err
 	}
-	secure, err := b.secure(ctx, raw, address, config)
-	if err != nil {
+	if config.ClientSessionCache == (forgetful{}) { // and so not the command line's port
+		config.ClientSessionCache = ticketsAt{b.Tickets, address}
+	}
+	secure := tls.Client(raw, config)
+	if err := secure.HandshakeContext(ctx); err != nil {
 		raw.Close()
-		return nil, cmp.Or(ctx.Err(), err)
+		return nil, err
 	}
-	return newConn(raw, secure, address).post(ctx, request, keep)
-}
-
-func (b *Browser) secure(ctx context.Context, raw net.Conn, address string, config *tls.Config) (io.ReadWriter, error) {
-	if config.ClientSessionCache != (forgetful{}) { // the command line's port
-		secure := tls.Client(raw, config)
-		return secure, secure.HandshakeContext(ctx)
-	}
-	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	return shakeHands(raw, address, config, b.Tickets)
+	return (&conn{secure, bufio.NewReaderSize(secure, 512), address}).post(ctx, request, keep)
 }

@@ -4,9 +4,9 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 
 	"ferrowmere.coop/tallyline/client/wire"
@@ -28,17 +28,12 @@ const browserHeader = "Accept: */*\r\n" +
 // A conn carries one of a browser's calls at a time, on the caller's goroutine.
 // One of net/http's keeps two more, which took much of the lab's time and memory in a crowd.
 type conn struct {
-	raw     net.Conn
-	secure  io.Writer
+	secure  *tls.Conn
 	replies *bufio.Reader
 	host    string
 }
 
-func newConn(raw net.Conn, secure io.ReadWriter, host string) *conn {
-	return &conn{raw, secure, bufio.NewReaderSize(secure, 512), host}
-}
-
-func (c *conn) hangUp() { c.raw.Close() }
+func (c *conn) hangUp() { c.secure.NetConn().Close() }
 
 // post makes a call. If the reply is read to its end and closed, the connection goes to keep.
 func (c *conn) post(ctx context.Context, body []byte, keep func(*conn)) (io.ReadCloser, error) {

@@ -1,31 +1,15 @@
 package phone
 
 import (
-	"bytes"
-	"slices"
+	"crypto/tls"
 	"sync"
-	"time"
-
-	"golang.org/x/crypto/cryptobyte"
 )
 
-// As in Chromium, a ticket is used once, the newest first, and two are kept for each address. Chromium may keep them for longer.
-const ticketsEach, ticketLife = 2, time.Hour
-
 // Tickets let a browser resume its TLS sessions, which spares a node its certificate and its signature.
-// The zero value has none. They are safe for concurrent use.
+// As in Chromium, each is used once. The zero value has none. They are safe for concurrent use.
 type Tickets struct {
 	mu   sync.Mutex
-	kept []*ticket // newest first
-}
-
-type ticket struct {
-	address       string
-	suite         *suite
-	identity, key []byte
-	ageAdd        uint32
-	given         time.Time
-	life          time.Duration
+	kept map[string]*tls.ClientSessionState // by address
 }
 
 // Forget drops them all, as a browser does that is closed.
@@ -35,36 +19,25 @@ func (ts *Tickets) Forget() {
 	ts.kept = nil
 }
 
-// take returns nil if there is none for an address.
-func (ts *Tickets) take(address string) *ticket {
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	for i, t := range ts.kept {
-		if t.address == address && time.Since(t.given) < t.life {
-			ts.kept = slices.Delete(ts.kept, i, i+1)
-			return t
-		}
-	}
-	return nil
+// ticketsAt is the cache for one address. The library's own key leaves out the port, which is all that tells one machine's nodes apart.
+type ticketsAt struct {
+	*Tickets
+	address string
 }
 
-// keep reads a ticket that a node has sent.
-func (ts *Tickets) keep(address string, s *suite, resumption []byte, body cryptobyte.String) error {
-	var seconds uint32
-	var nonce, identity cryptobyte.String
-	t := &ticket{address: address, suite: s, given: time.Now()}
-	if !body.ReadUint32(&seconds) || !body.ReadUint32(&t.ageAdd) || !body.ReadUint8LengthPrefixed(&nonce) || !body.ReadUint16LengthPrefixed(&identity) {
-		return errBadTLS
-	}
-	t.identity, t.key, t.life = bytes.Clone(identity), s.expand(resumption, "resumption", nonce, s.size), min(time.Duration(seconds)*time.Second, ticketLife)
+func (ts ticketsAt) Get(string) (*tls.ClientSessionState, bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	count := 0
-	ts.kept = slices.DeleteFunc(slices.Insert(ts.kept, 0, t), func(other *ticket) bool {
-		if other.address == address {
-			count++
-		}
-		return other.address == address && count > ticketsEach
-	})
-	return nil
+	session := ts.kept[ts.address]
+	delete(ts.kept, ts.address)
+	return session, session != nil
+}
+
+func (ts ticketsAt) Put(_ string, session *tls.ClientSessionState) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.kept == nil {
+		ts.kept = map[string]*tls.ClientSessionState{}
+	}
+	ts.kept[ts.address] = session
 }
