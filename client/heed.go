@@ -43,9 +43,11 @@ func (c *Client) mostToCarry(ctx context.Context, d *device.Device, account *pro
 	}
 	most, why := max(0, self.Escrow-account.BeyondLimit()), protocol.ForCredit
 	if self.Cap < protocol.MaxAmount {
-		left, err := c.ReaderOf(d).CapLeft(ctx, account, self)
-		if err != nil {
-			left = self.Cap
+		left := self.Cap
+		if c != nil { // as it is for a parcel
+			if read, err := c.ReaderOf(d).CapLeft(ctx, account, self); err == nil {
+				left = read
+			}
 		}
 		if left < most {
 			most, why = left, protocol.ForCap

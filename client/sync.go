@@ -40,7 +40,10 @@ func (c *Client) Fetch(ctx context.Context, d *device.Device, amount protocol.Am
 	return c.syncing(ctx, d, func(x *exchange) (Synced, error) {
 		before := c.sent.Load()
 		synced, err := x.fetch(amount)
-		if protocol.CodeOf(err) == protocol.Unavailable && d.Withdraw() == nil && c.sent.Load() > before {
+		if protocol.CodeOf(err) != protocol.Unavailable {
+			return synced, err
+		}
+		if withdrawn, unsaved := d.WithdrawFetch(); withdrawn && unsaved == nil && c.sent.Load() > before {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
 			defer cancel()
 			_, _, _ = c.exchange(ctx, d).handOver(d.Report) // or else it goes with the device's next message
@@ -76,11 +79,7 @@ func (x *exchange) fetch(amount protocol.Amount) (Synced, error) {
 func (x *exchange) request(ask func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
 	for request, confirmed := 1, uint64(0); ; request++ {
 		synced, standing, err := x.handOver(ask)
-		if synced.Stopped == protocol.Lost { // a stopped copy asks for no refill, so the verdict does not say that it is lost
-			synced.Refusal = cmp.Or(synced.Refusal, protocol.Lost)
-		} else if err == nil {
-			err = synced.Stop()
-		}
+		err = synced.heedStop(err)
 		// Ask again if the device has just surrendered a held grant, or if the grant expired or was withdrawn on its way.
 		again := synced.Refusal == protocol.Held || synced.Refusal == protocol.StaleRequest ||
 			err == nil && synced.Refusal == protocol.OK && (synced.Expired || x.device.GaveUp(standing.Granted))
@@ -100,6 +99,16 @@ func (x *exchange) request(ask func() (device.Offer, error)) (Synced, *protocol.
 			return synced, standing, err
 		}
 	}
+}
+
+// heedStop returns the error of an offer whose device may have stopped.
+func (s *Synced) heedStop(err error) error {
+	if s.Stopped == protocol.Lost { // a stopped copy asks for no refill, so the verdict does not say that it is lost
+		s.Refusal = cmp.Or(s.Refusal, protocol.Lost)
+	} else if err == nil {
+		return s.Stop()
+	}
+	return err
 }
 
 // wasCut reports whether a device has just cut a grant that was above its cap, and so not renewed. Another request can then win.
@@ -229,21 +238,26 @@ func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protoco
 		case offer.Fetches && a.Over:
 			return Synced{}, nil, protocol.Unavailable.Err()
 		}
-		f := a.Confirmation
-		verdict := f.Result.Code
-		if f.Result.Standing == nil && verdict != protocol.OK {
-			return Synced{}, nil, verdict.Err()
-		} else if err := x.heedLostPause(); err != nil {
-			return Synced{}, nil, err
-		}
-		status, err := d.Adopt(f)
-		if err == nil && status.Confirmed < offer.Through {
-			err = cmp.Or(verdict, protocol.Gap).Err()
-		}
+		synced, standing, err := x.adopt(a.Confirmation, offer, d.Adopt)
 		if err != nil || !offer.More {
-			return Synced{Status: status, Refusal: verdict, Balance: f.Balance(offer.Command), Rush: f.Result.Rush}, f.Result.Standing, err
+			return synced, standing, err
 		} else if x.plan.Behind != nil {
-			x.plan.Behind(status)
+			x.plan.Behind(synced.Status)
 		}
 	}
+}
+
+// adopt has the device take in the verified answer to an offer.
+func (x *exchange) adopt(f *protocol.Confirmation, offer device.Offer, take func(*protocol.Confirmation) (device.Status, error)) (Synced, *protocol.Standing, error) {
+	verdict := f.Result.Code
+	if f.Result.Standing == nil && verdict != protocol.OK {
+		return Synced{}, nil, verdict.Err()
+	} else if err := x.heedLostPause(); err != nil {
+		return Synced{}, nil, err
+	}
+	status, err := take(f)
+	if err == nil && status.Confirmed < offer.Through {
+		err = cmp.Or(verdict, protocol.Gap).Err()
+	}
+	return Synced{Status: status, Refusal: verdict, Balance: f.Balance(offer.Command), Rush: f.Result.Rush}, f.Result.Standing, err
 }

@@ -50,6 +50,7 @@ const (
 	partMark                    // the state's mark
 	partNameFolded              // the fingerprint of a name in lower case
 	partKeptOrder               // as partOrder, which is no longer written, but the order may be longer; see sales.Standing.WalkKept
+	partParcel                  // the state's parcel
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -195,6 +196,7 @@ func (s *state) whole() []byte {
 		record = n.appendPart(record)
 	}
 	record = s.turns.appendPart(s.appendAnswers(record))
+	record = s.appendParcel(record)
 	record = appendUnlessZero(record, partLatestPaid, s.latestPaid)
 	record = s.appendOrders(s.appendMark(s.appendVersion(s.ripening.appendPart(record))))
 	s.unsaved = nil
@@ -304,6 +306,8 @@ func (s *state) readPart(c *codec.Codec) {
 		s.namesMoved = true
 	case partMissedNews:
 		c.Struct(&s.missedNews)
+	case partParcel:
+		c.Struct(&s.parcel)
 	case partOrdersMoved:
 		s.ordersMoved = true
 	case partTableVersion:

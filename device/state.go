@@ -27,6 +27,8 @@ type state struct {
 	missedNews  bool // the table could not store what the committee last said
 	ordersMoved bool // see adoptOrders
 
+	parcel uint64 // the last request that has gone in a parcel
+
 	ripening   ripening
 	latestPaid protocol.Time // the latest date of any single request that it has paid
 

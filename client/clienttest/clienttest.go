@@ -71,6 +71,9 @@ func (n Nodes) Submit(ctx context.Context, node protocol.Node, command []byte, e
 
 // Read implements client.Transport.
 func (n Nodes) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
+	if protocol.IsDelivery(query) {
+		return carry(ctx, n, node, query, func(n Nodes) ([]byte, error) { return n.deliver(ctx, node, query) })
+	}
 	q, err := protocol.VerifyQuery(n.Committee.Founding.Ledger, query)
 	if err != nil {
 		return nil, err

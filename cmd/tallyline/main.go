@@ -21,6 +21,8 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 	section(root, "With no signal:", payCommand(), requestCommand(), billsCommand(), termsCommand(), receiveCommand(), refundCommand(), standingCommands(),
 		receiptCommand(), paymentsCommand(), statusCommand(), noticesCommand(), verifyCommand())
 	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand(), proveCommand(), serveCommand())
+	section(root, "With a neighbour who has signal:",
+		cli.Group("parcel", "Have a sync carried to the committee and back", packCommand(), deliverCommand(), openParcelCommand()))
 	section(root, "Accounts and devices:",
 		cli.Group("account", "Open, find, limit, pause, suspend and close accounts",
 			openCommand(), importCommand(), undoImportCommand(), inviteCommand(), acceptCommand(), listCommand(), checkCommand(), limitsCommand(), replaceRecoveryCommand()),

@@ -34,6 +34,9 @@ const (
 	NeedsRest protocol.Code = "needs_rest" // those are confirmed, and it needs the text again
 )
 
+// NeedsCloserLook is why a receipt Waits if the reply to a parcel has left it open. The next parcel or sync asks about it in detail.
+const NeedsCloserLook protocol.Code = "needs_closer_look"
+
 // Why a payment is Refused, besides the ledger's verdicts.
 const (
 	Bounced protocol.Code = "bounced" // its payee's account was not open

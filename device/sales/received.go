@@ -122,6 +122,7 @@ func (r Received) Is(line *protocol.Line) bool {
 const askTheStewards = "if that does not happen, take it up with the stewards"
 
 var waits = map[protocol.Code]string{
+	NeedsCloserLook: "the last parcel did not settle it, so the next parcel or sync asks about it in detail",
 	NeedsPayer: "it is not paid, because the committee lacks earlier payments of the paying device; " +
 		"it needs that device to sync or, if it was too long for QR codes, its whole text; " + askTheStewards,
 	TooLong:   "it is too long to be kept at once, so keep its text: sync, and receive the text again, until it is paid",

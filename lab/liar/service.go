@@ -132,6 +132,9 @@ func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {
 	if junk && l.turn(4) == 0 {
 		return nil, s.falseRefusal()
 	}
+	if protocol.IsDelivery(query) {
+		return s.deliver(ctx, query)
+	}
 	query, room := s.ration(query)
 	raw, err := s.Node.Read(ctx, query)
 	if err != nil {

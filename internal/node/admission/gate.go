@@ -84,6 +84,7 @@ type Gate struct {
 
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
+	parcels *throttle.Limiter[protocol.ShortHash]
 	// lookUps comes before Queue, for all queries.
 	lookUps   *throttle.Queue
 	lookingUp atomic.Int32
@@ -104,6 +105,7 @@ func NewGate() *Gate {
 		Unsigned: semaphore.NewWeighted(maxUnsigned),
 		senders:  throttle.NewLimiter[sender](runAhead),
 		readers:  throttle.NewLimiter[ledger.Holder](runAhead),
+		parcels:  throttle.NewLimiter[protocol.ShortHash](runAhead),
 		stewards: throttle.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
 		recalls:  throttle.NewQueue(1),
 	}
