@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,8 +18,8 @@ import (
 const (
 	// parallelParcels is how many are on their way at once.
 	parallelParcels = 8
-	// parcelPatience is how long one parcel may keep a step waiting while nothing else moves either.
-	parcelPatience = time.Minute
+	// parcelPatience is how long one parcel may keep the others waiting. It is then tried again after them.
+	parcelPatience = 20 * time.Second
 )
 
 // Delivered is what came of one parcel.
@@ -48,18 +49,38 @@ func (c *Client) Deliver(ctx context.Context, parcels [][]byte) []Delivered {
 	}
 	// The ledger passes over a request once it has a later payment of that device, and only a parcel that was packed later can hand one in.
 	slices.SortStableFunc(load, func(a, b *carried) int { return cmp.Compare(a.Cover.Packed, b.Cover.Packed) })
+	c.carry(ctx, load, parcelPatience)
+	slow := slices.DeleteFunc(load, func(p *carried) bool { return !p.slow })
+	for _, p := range slow {
+		p.Err = nil
+	}
+	c.carry(ctx, slow, endlessPatience)
+	return results
+}
+
+// carry takes each step with all the parcels before it begins the next. It sets aside any that keeps the others waiting.
+func (c *Client) carry(ctx context.Context, load []*carried, patience time.Duration) {
+	var moved atomic.Bool
 	each := func(atOnce int, work func(context.Context, *carried) error) {
 		var group errgroup.Group
 		group.SetLimit(atOnce)
 		for _, p := range load {
-			if p.Err == nil {
-				group.Go(func() error {
-					ctx, cancel := Patiently(ctx, parcelPatience)
-					defer cancel()
-					p.Err = work(ctx, p)
-					return nil
-				})
+			if p.Err != nil {
+				continue
 			}
+			group.Go(func() error {
+				own, cancel := Patiently(ctx, patience)
+				defer cancel()
+				p.Err = work(own, p)
+				moved.CompareAndSwap(false, p.Err == nil)
+				// The caller must not give up on the rest for that wait, if the committee is still there.
+				if p.slow = p.Err != nil && own.Err() != nil && ctx.Err() == nil; p.slow && moved.Load() {
+					if _, err := c.RecentWithin(ctx, time.Second); err == nil {
+						progressed(ctx)
+					}
+				}
+				return nil
+			})
 		}
 		_ = group.Wait() // none fails
 	}
@@ -78,13 +99,13 @@ func (c *Client) Deliver(ctx context.Context, parcels [][]byte) []Delivered {
 		return err
 	})
 	each(parallelParcels, c.fetchReply)
-	return results
 }
 
 type carried struct {
 	*Delivered
 	envelope *protocol.Envelope
 	handedIn bool
+	slow     bool
 }
 
 // put has one node take a step.
@@ -115,7 +136,7 @@ func (c *Client) takeStep(ctx context.Context, p *carried, step protocol.Step) (
 	}})
 	if err == nil {
 		progressed(ctx)
-	} else if protocol.CodeOf(err) == protocol.Malformed { // The parcel itself has been read already.
+	} else if code := protocol.CodeOf(err); code == protocol.Malformed || code == protocol.TooLarge { // The parcel itself has been read already.
 		err = protocol.Errorf(protocol.Unavailable, "the committee's nodes do not take parcels yet; keep this one, and ask the stewards to have them updated")
 	}
 	return done, err
@@ -147,8 +168,6 @@ func (c *Client) fetchReply(ctx context.Context, p *carried) (err error) {
 
 // haveChecked returns nil if f+1 nodes find a reply good.
 func (c *Client) haveChecked(ctx context.Context, delivery []byte) error {
-	ctx, cancel := Patiently(ctx, parcelPatience)
-	defer cancel()
 	good, err := ask(ctx, c, question[bool]{size: len(delivery), work: readAllowance, call: func(ctx context.Context, node protocol.Node) (bool, string, error) {
 		return c.wordOf(ctx, node, protocol.StepCheck, delivery)
 	}})

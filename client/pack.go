@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -96,7 +97,11 @@ func (k *packer) addReceipts(paid int) error {
 	if err != nil {
 		return err
 	}
-	k.addQuestion(q, replyLineBytes*min(paid+len(receipts)+spareLines, q.Limit))
+	lines := min(paid+len(receipts)+spareLines, q.Limit)
+	if missed, _ := device.Peek(k.device, func(t *sales.Table) bool { return t.Behind != 0 && t.Top != 0 }); missed {
+		lines = q.Limit
+	}
+	k.addQuestion(q, replyLineBytes*lines)
 	if needed, _ := k.device.NeedsName(); needed { // requests work without it
 		k.addQuestion(protocol.Query{Kind: protocol.QueryName}, replyCardBytes)
 	}

@@ -73,7 +73,7 @@ func (r *Reply) Asks(roster *Roster, packedIn uint32, i int) bool {
 // again and again, and could tell from a growing reply that the account was being paid. So it gets only news that fits its Room.
 func (r *Reply) MayOmitNews() bool {
 	s := r.Sync.Result.Standing
-	return s == nil || s.Request > r.Ticket.Request || r.Sync.Outcome.Time > s.Expires.Add(PeriodOf(time.Hour)-s.Lifetime)
+	return s == nil || s.Request > r.Ticket.Request || r.Time > s.Expires.Add(PeriodOf(time.Hour)-s.Lifetime)
 }
 
 func replyCipher(secret Hash) cipher.AEAD {

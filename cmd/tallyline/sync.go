@@ -75,22 +75,27 @@ func syncCommand() *cobra.Command {
 		case err != nil && *handIn && r.Settled.Waiting > 0:
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)
 		}
-		bills, standing := untold(cmd, own, r.Bills, standing)
-		lag, _ := own.Lag() // the sync met the same error
-		lag.Behind = err != nil || lag.History != nil
-		result := syncResult{
-			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: bills, Standing: standing, Lag: lag,
-			Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
-		}
-		if r.Account != nil && !r.Account.SalesOnly {
-			result.Balance = &r.Account.Balance
-			if gap := client.GapOf(r.Synced.Status, r.Account, 0, time.Now()); len(gap.Others) == 0 {
-				result.tiedUp = gap.TiedUp
-			}
-		}
-		result.notices = noticesOf(s.device)
-		return result, nil
+		return syncResultOf(cmd, own, r, standing, err != nil), nil
 	})
+}
+
+// syncResultOf words what a sync or a parcel has brought. failed says that it was refilled, and then met an error.
+func syncResultOf(cmd *cobra.Command, own member.Account, r client.Exchanged, standing []member.Instalment, failed bool) syncResult {
+	bills, standing := untold(cmd, own, r.Bills, standing)
+	lag, _ := own.Lag() // the sync met the same error
+	lag.Behind = failed || lag.History != nil
+	result := syncResult{
+		status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: bills, Standing: standing, Lag: lag,
+		Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
+	}
+	if r.Account != nil && !r.Account.SalesOnly {
+		result.Balance = &r.Account.Balance
+		if gap := client.GapOf(r.Synced.Status, r.Account, 0, time.Now()); len(gap.Others) == 0 {
+			result.tiedUp = gap.TiedUp
+		}
+	}
+	result.notices = noticesOf(own.Device)
+	return result
 }
 
 // untold lists the paid bills and standing orders that no sync has printed yet. They count as told only once the command has printed its answer.
