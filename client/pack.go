@@ -16,12 +16,14 @@ const (
 	// A parcel takes up to logRoom bytes of the log, and fills up to parcelRoom with hand-ins. What is left goes with the next.
 	logRoom, parcelRoom = 64 << 10, protocol.MaxParcelBytes - 4<<10
 	// Of the receipts that an earlier parcel or sync has left open, a parcel names mostNamed, and gets verdicts on mostPursued.
-	mostNamed, mostPursued = 250, protocol.MaxPursued / 4
+	// It also reports mostRivals, each of which may take two verdicts.
+	mostNamed, mostRivals = 250, 2
+	mostPursued           = protocol.MaxPursued - 2*mostRivals
 	// pursuedRoom bounds the hand-ins that get those verdicts, beyond the first.
 	pursuedRoom = 32 << 10
 
 	// These are about what the parts of a reply take, once it is deflated. spareLines are for news that the device cannot foresee.
-	usualReplyBytes, replyLineBytes, replyCardBytes, replyVoteBytes, spareLines = 900, 28, 64, 66, 12
+	usualReplyBytes, replyDeviceBytes, replyLineBytes, replyCardBytes, replyVoteBytes, spareLines = 800, 120, 24, 64, 66, 12
 )
 
 // Describe returns what a carrier may know of a parcel or a reply: which it is, its label, and the ID that pairs the two. It needs no
@@ -42,7 +44,16 @@ func Pack(d *device.Device, label string) ([]byte, error) {
 		return nil, err
 	}
 	roster := d.Roster()
-	offers, sent, err := d.OfferAll(logRoom, 3)
+	// A device with signal leaves most large earnings at the ledger, and fetches them when it pays. This one cannot.
+	kept, err := d.Unsettled()
+	if err != nil {
+		return nil, err
+	}
+	var takings protocol.Amount
+	for i := range kept {
+		takings = min(takings+kept[i].Amount, protocol.MaxAmount)
+	}
+	offers, sent, err := d.OfferAll(logRoom, 3, takings)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +70,7 @@ func Pack(d *device.Device, label string) ([]byte, error) {
 	k.Ticket = protocol.Ticket{Device: status.Device, Sync: protocol.CommandID(k.Third), Request: sent.Last, Note: codec.Append(nil, sent.Walk)}
 	k.Room = usualReplyBytes + 2*k.votes
 	if k.begin(status, true); !status.Dropped { // or else its receipts might be paid to another member
-		if err := k.addReceipts(int(sent.Through - min(sent.Through, status.Confirmed))); err != nil {
+		if err := k.addReceipts(kept, int(sent.Through-min(sent.Through, status.Confirmed))); err != nil {
 			return nil, err
 		}
 	}
@@ -87,21 +98,22 @@ func (k *packer) addQuestion(q protocol.Query, answerBytes int) {
 }
 
 // addReceipts adds the questions and the hand-ins. paid is how many of the device's own payments will be news.
-func (k *packer) addReceipts(paid int) error {
-	kept, err := k.device.Unsettled()
-	if err != nil {
-		return err
-	}
+func (k *packer) addReceipts(kept []receipt, paid int) error {
 	receipts := bySpend(kept[:min(len(kept), protocol.MaxUpdateSpends)])
 	q, err := k.question(receipts, true)
 	if err != nil {
 		return err
 	}
-	lines := min(paid+len(receipts)+spareLines, q.Limit)
-	if missed, _ := device.Peek(k.device, func(t *sales.Table) bool { return t.Behind != 0 && t.Top != 0 }); missed {
-		lines = q.Limit
-	}
-	k.addQuestion(q, replyLineBytes*lines)
+	size, _ := device.Peek(k.device, func(t *sales.Table) int { // The room is only a guess.
+		lines, devices := min(paid+len(receipts)+spareLines, q.Limit), 1
+		if account := t.LastHeard().Account; account != nil {
+			if devices = len(account.Devices); t.Behind != 0 { // The last reply may have had no room for its news.
+				lines = q.Limit
+			}
+		}
+		return replyLineBytes*lines + replyDeviceBytes*devices
+	})
+	k.addQuestion(q, size)
 	if needed, _ := k.device.NeedsName(); needed { // requests work without it
 		k.addQuestion(protocol.Query{Kind: protocol.QueryName}, replyCardBytes)
 	}
@@ -156,7 +168,7 @@ func (k *packer) addDoubts(receipts []*receipt) error {
 		k.addQuestion(named, 200+2*replyLineBytes*len(named.Spends))
 	}
 	var pursued []*receipt
-	for _, m := range slices.Concat(draw(bySpend(rivals), mostPursued), doubted[:min(len(doubted), mostPursued)]) {
+	for _, m := range slices.Concat(draw(bySpend(rivals), mostRivals), doubted[:min(len(doubted), mostPursued)]) {
 		commands, err := k.commandsToPursue(m, receipts)
 		if err != nil {
 			return err

@@ -65,11 +65,14 @@ func (o *opener) open() error {
 	if err != nil || status.Dropped {
 		return cmp.Or(refused, err)
 	}
-	// A committee that has left office may no longer be honest, and unlike a confirmation, an answer does not show when it was signed.
-	if o.begin(status, true); late || o.found.Roster.Epoch() < o.epoch {
+	if o.begin(status, true); late {
 		return refused
 	}
-	if err = o.takeAnswers(); o.Refilled && o.untold {
+	// A committee that has left office may no longer be honest, and unlike a confirmation, an answer does not show when it was signed.
+	if o.found.Roster.Epoch() == o.epoch {
+		err = o.takeAnswers()
+	}
+	if o.Refilled && o.untold {
 		err = cmp.Or(err, d.Keep(nil, func(t *sales.Table) { o.tell(t, nil) }))
 	}
 	(*Client)(nil).heedOrders(context.Background(), o.exchange)
@@ -97,9 +100,6 @@ func (o *opener) takeRefill(late bool) error {
 			return err
 		}
 		synced.Remaining -= spare
-	}
-	if u := o.found.Update; u != nil && !late && !u.Account.SalesOnly {
-		synced.Balance = &u.Account.Balance
 	}
 	o.Synced, o.Refilled, o.untold = synced, true, true
 	return nil
@@ -152,6 +152,9 @@ func (o *opener) takeUpdate() error {
 	open, err := o.apply(q, Answer{Update: u, Witness: o.found.Witness}, receipts, true)
 	if err != nil {
 		return err
+	}
+	if !u.Account.SalesOnly {
+		o.Synced.Balance = &u.Account.Balance
 	}
 	if open = slices.DeleteFunc(open, func(m *receipt) bool { return m.Waits != protocol.OK }); len(open) == 0 {
 		return nil

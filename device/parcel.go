@@ -40,7 +40,8 @@ func (p *Dispatch) Date() protocol.Time {
 
 // OfferAll offers the log a segment at a time, until about room bytes are used. Its last offers, of which there are asks, all
 // have the last of those segments, and each has a new request if the log ends there. Like Ask, it leaves the device able to pay all that it could.
-func (d *Device) OfferAll(room, asks int) (offers []Offer, sent Dispatch, err error) {
+// Unless its member has set what it carries, it asks for at least need.
+func (d *Device) OfferAll(room, asks int, need protocol.Amount) (offers []Offer, sent Dispatch, err error) {
 	err = d.do(func() error {
 		if err := d.enrolled(); err != nil {
 			return err
@@ -56,7 +57,7 @@ func (d *Device) OfferAll(room, asks int) (offers []Offer, sent Dispatch, err er
 			offers = append(offers, offer)
 		}
 		for range asks {
-			offers = append(offers, d.askAfter(0, after, end(after)))
+			offers = append(offers, d.askAfter(0, min(need, protocol.MaxAmount), after, end(after)))
 		}
 		if sent.Through = end(after); d.LastRequest > before {
 			sent.First, sent.Last, d.parcel = before+1, d.LastRequest, d.LastRequest

@@ -61,10 +61,9 @@ func (n counter) HandIn(_ context.Context, commands [][]byte) error {
 	return nil
 }
 
-func (n counter) Compare(_ context.Context, command []byte) error {
+func (n counter) Compare(_ context.Context, command []byte) {
 	n.overhear(command)
 	n.nodes.Committee.Compare(command)
-	return nil
 }
 
 func (n counter) Answer(ctx context.Context, q *protocol.Query) ([]byte, error) {

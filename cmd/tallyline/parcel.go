@@ -21,6 +21,7 @@ import (
 
 func packCommand() *cobra.Command {
 	var out, label string
+	var want *protocol.Amount
 	cmd := offline(&cobra.Command{
 		Use:   "pack --device DIR --out FILE",
 		Short: "Write all that this device would send at a sync, with no network",
@@ -37,6 +38,11 @@ meanwhile, and loses nothing if the parcel or its reply never arrives.`,
 		if err := mayReplace(d.Roster(), out); err != nil {
 			return nil, err
 		}
+		if want != nil {
+			if err := d.SetWant(*want); err != nil {
+				return nil, err
+			}
+		}
 		parcel, err := client.Pack(d, label)
 		if err != nil {
 			return nil, err
@@ -49,6 +55,11 @@ meanwhile, and loses nothing if the parcel or its reply never arrives.`,
 	})
 	cmd.Flags().StringVar(&out, "out", "", "the `FILE` to write, which may be an earlier parcel or reply")
 	cmd.Flags().StringVar(&label, "label", "", "a `TEXT` that tells the carrier whose parcel it is")
+	cmd.Flags().Func("want", wantHelp, func(text string) error {
+		amount, err := device.ParseWant(text)
+		want = &amount
+		return err
+	})
 	cli.Require(cmd, "out")
 	return cmd
 }

@@ -26,6 +26,8 @@ A sync can be cut off or repeated at any moment, and the device can pay all the
 while. If the payments are confirmed but the refill is refused, the sync still
 succeeds, and says why.`
 
+const wantHelp = "the `AMOUNT` that this device is to carry from now on, or auto to leave that to its habits"
+
 func syncCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sync --device DIR",
@@ -37,7 +39,7 @@ func syncCommand() *cobra.Command {
 	// --want fixes what the device carries, even out of the credit that is kept free. It is off since a
 	// fixed amount is kept from the account's other devices. Set it before a known large payment with no
 	// signal. Its gain was not measured; journal/grant-sizing.md has the sizing that it overrides.
-	cmd.Flags().Func("want", "the `AMOUNT` that this device is to carry from now on, or auto to leave that to its habits", func(text string) (err error) {
+	cmd.Flags().Func("want", wantHelp, func(text string) (err error) {
 		want, err = device.ParseWant(text)
 		return err
 	})

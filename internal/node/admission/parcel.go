@@ -7,8 +7,15 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// stepCost lets a node take five steps a second with one parcel. A delivery has five in all.
-const stepCost = 200 * time.Millisecond
+const (
+	// stepCost lets a node take five steps a second with one parcel. A delivery has five in all.
+	stepCost = 200 * time.Millisecond
+	// comparisonCost is for checking one hand-in against the archive.
+	comparisonCost = 10 * time.Millisecond
+)
+
+// ChargeComparison counts one towards the reader's next query.
+func (p Pass) ChargeComparison() { p.gate.readers.Charge(p.Reader, comparisonCost, time.Now()) }
 
 // AdmitParcel is AdmitRead for one step of a parcel. Whoever repeats one parcel is refused before its account's other parcels are.
 func (g *Gate) AdmitParcel(carrier ledger.Holder, p *protocol.Parcel, size int) (Pass, error) {

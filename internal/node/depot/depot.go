@@ -23,7 +23,7 @@ type Node interface {
 	// HandIn has hand-ins confirmed side by side, and passes over any that the ledger would refuse.
 	HandIn(ctx context.Context, commands [][]byte) error
 	// Compare has a device barred if a hand-in is not what the ledger has confirmed under its number.
-	Compare(ctx context.Context, command []byte) error
+	Compare(ctx context.Context, command []byte)
 	// Answer returns the encoded answer to a query, which needs no signature.
 	Answer(ctx context.Context, q *protocol.Query) ([]byte, error)
 }
@@ -111,9 +111,7 @@ func (s step) handIn() error {
 		switch {
 		case p == nil:
 		case !s.lacks(raw):
-			if err := s.node.Compare(s.ctx, raw); err != nil {
-				return err
-			}
+			s.node.Compare(s.ctx, raw)
 		case len(payers) > 0 && p.Device == last:
 			payers[len(payers)-1] = append(payers[len(payers)-1], raw)
 		default:
@@ -208,7 +206,7 @@ func (s step) answer(r *protocol.Reply) (raw []byte, fits bool, err error) {
 		} else if q.Kind == protocol.QueryUpdate { // for which the node may pick a later one
 			u, err := s.roster.VerifyUpdate(q, a.Answer)
 			if err != nil {
-				return nil, false, err
+				return nil, false, protocol.Errorf(protocol.Unavailable, "the committee is changing; try again")
 			}
 			height = u.Account.Height
 		}

@@ -4,30 +4,23 @@ import (
 	"context"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
-	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Compare has a device barred if a hand-in below its tip is a fork. It puts nothing else into a block.
-func (s *Session) Compare(ctx context.Context, raw []byte) error {
+// Compare has a device barred if a hand-in that is not beyond its tip is a fork. It puts nothing else into a block. It may fail
+// to, since neither a cheat's allowance nor a gap in the archive may hold up a parcel. The payee's next parcel tries again.
+func (s *Session) Compare(ctx context.Context, raw []byte) {
 	command, err := s.admitter.VerifyCommand(ctx, raw)
 	if err != nil {
-		return ctx.Err() // a forgery proves nothing
+		return
 	}
-	effect := ledger.Repeats
+	known, bars := false, false
 	s.replica.Look(func(l *ledger.Ledger) {
-		if err = l.Admit(command); err == nil {
-			effect = l.EffectOf(command)
-		}
+		known = l.Admit(command) == nil
+		bars = known && l.EffectOf(command) == ledger.Bars
 	})
-	switch {
-	case err != nil:
-		return nil
-	case effect == ledger.Bars: // it reaches the tip, so the ledger can judge it
-		if _, err = s.Confirm(ctx, raw); protocol.CodeOf(err) == protocol.Busy {
-			return nil // The cheat may have used up its allowance, which must not hold up the parcel.
-		}
-	default:
-		_, err = s.accuse(ctx, command)
+	if bars { // It reaches the tip, so the ledger can judge it.
+		_, _ = s.Confirm(ctx, raw)
+	} else if known {
+		_, _ = s.accuse(ctx, command)
 	}
-	return err
 }

@@ -90,8 +90,9 @@ func (n counter) HandIn(ctx context.Context, commands [][]byte) error {
 	return err
 }
 
-func (n counter) Compare(ctx context.Context, command []byte) error {
-	return n.session.Compare(ctx, command)
+func (n counter) Compare(ctx context.Context, command []byte) {
+	n.pass.ChargeComparison()
+	n.session.Compare(ctx, command)
 }
 
 func (n counter) Answer(ctx context.Context, q *protocol.Query) ([]byte, error) {
