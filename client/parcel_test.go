@@ -18,6 +18,7 @@ import (
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -189,6 +190,21 @@ func TestAParcelThatALaterPaymentHasOvertakenSaysSoAndCostsNothing(t *testing.T)
 	require.Equal(t, protocol.StaleRequest, x.Synced.Refusal)
 	require.EqualValues(t, []any{protocol.Amount(990), uint64(1)}, []any{x.Synced.Remaining, x.Synced.Confirmed})
 	require.Equal(t, protocol.OK, payer.trip().Synced.Refusal)
+}
+
+func TestAParcelWinsARefillThoughALaterPaymentHasOvertakenIt(t *testing.T) {
+	if knownbug.Shown(t, 3600, "won no refill") {
+		return
+	}
+	n := newNetwork(t)
+	stall, ferry := n.villager(10), n.villager(0)
+	stall.sell(n.villager(1000), 500)
+	parcel := stall.pack()
+	ferry.sell(stall, 10)
+	ferry.settle(true)
+	if x := stall.open(n.carry(parcel)[0]); x.Synced.Remaining != 500 {
+		t.Errorf("the parcel won no refill: %v", x.Synced.Refusal)
+	}
 }
 
 func TestFailedSyncsAndFetchesDoNotUndoAParcelsRefill(t *testing.T) {
