@@ -57,7 +57,7 @@ Each of these assumed that an answer comes within seconds.
 
 ### Receipts in doubt
 
-Pursuing a receipt takes several round trips, which a parcel does not have. Naming every receipt and showing its signature would take 112 bytes each, for the rare cheat. So the first trip only has nodes compare hand-ins with their archives, which bars the cheat. The reply marks what it leaves open, and the next parcel asks about those in detail.
+Pursuing a receipt takes several round trips, which a parcel does not have. Naming every receipt and showing its signature would take 112 bytes each, for the rare cheat. So the first trip only has nodes compare hand-ins with their archives, which bars the cheat. The reply marks what it leaves open, and the next parcel asks about those in detail. A node cannot prove that a hand-in was refused, so verdicts are the one part that a liar can leave out of a reply. That delays only such a receipt.
 
 ## Measured
 

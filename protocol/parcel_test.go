@@ -18,8 +18,10 @@ type post struct {
 
 func newPost() post {
 	secret, ledger := SealSecret{1}, Hash{2}
+	roster := &Roster{Ledger: ledger}
+	roster.first.SealKey = secret.Public()
 	return post{
-		&Roster{Ledger: ledger, first: Committee{SealKey: secret.Public()}},
+		roster,
 		Verifier{Ledger: ledger, sealKeys: []PublicKey{secret.Public()}, seals: []*ecdh.PrivateKey{secret.box().private()}},
 	}
 }

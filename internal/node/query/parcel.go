@@ -83,11 +83,7 @@ func (n counter) Submit(ctx context.Context, command []byte) ([]byte, error) {
 }
 
 func (n counter) HandIn(ctx context.Context, commands [][]byte) error {
-	passedOver, err := n.session.HandIn(ctx, n.pass.Reader, commands)
-	if err == nil && passedOver > 0 {
-		return admission.ErrBusy
-	}
-	return err
+	return n.session.HandInAll(ctx, n.pass.Reader, commands)
 }
 
 func (n counter) Compare(ctx context.Context, command []byte) {
