@@ -52,7 +52,7 @@ func (w *wiretap) Read(ctx context.Context, node protocol.Node, query []byte) ([
 	answer, err := w.Transport.Read(ctx, node, query)
 	q := fixture.Must(protocol.VerifyQuery(w.ledger, query))
 	q.Key, q.Node, q.HandIns = protocol.PublicKey{}, protocol.PublicKey{}, make([][]byte, len(q.HandIns))
-	q.Time, q.Signature = 0, protocol.Signature{}
+	q.Time, q.Signature, q.Salt = 0, protocol.Signature{}, [16]byte{} // the query's length shows whether it had a salt
 	w.note("%s: %d bytes, and %d back: %+v", q.Kind, len(query), len(answer), *q)
 	return answer, err
 }
