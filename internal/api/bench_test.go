@@ -2,6 +2,8 @@ package api
 
 import (
 	"bufio"
+	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -36,5 +38,34 @@ func BenchmarkVisit(b *testing.B) {
 				conn.Close()
 			}
 		})
+	}
+}
+
+// BenchmarkLine is refills that pass the line at a node whose processors are taken up by 200 readers. Each then wakes a goroutine, as a command wakes consensus.
+func BenchmarkLine(b *testing.B) {
+	server := NewServer(echo{}, func() time.Duration { return 100 * time.Microsecond }, slog.Default())
+	defer server.Close()
+	ctx, passed := context.WithValue(b.Context(), entryKey{}, &entry{server: server}), make(chan struct{}, 1000)
+	for range 100 {
+		turn := make(chan struct{})
+		for _, yield := range []func(){func() { turn <- struct{}{} }, func() { <-turn }} {
+			go func() {
+				for ; ctx.Err() == nil; yield() {
+					sha256.Sum256(make([]byte, 30_000))
+				}
+			}()
+		}
+	}
+	for sender := range 1000 {
+		go func() {
+			for AwaitPace(ctx, sender, time.Hour) == nil {
+				done := make(chan struct{})
+				go func() { passed <- struct{}{}; close(done) }()
+				<-done
+			}
+		}()
+	}
+	for b.Loop() {
+		<-passed
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	refusingGap = 250 * time.Microsecond
 	// maxReturned is how many tickets a port keeps for callers who have yet to come.
 	maxReturned = 32
+	// The commands in line that are due within headStart, up to maxHead of them, each wait for their own time. If each had to
+	// wake the next, a node that is short of CPU would let in only one for each round of its scheduler.
+	headStart, maxHead = 10 * time.Millisecond, 128
 )
 
 // A pace keeps those who pass it some time apart.
@@ -69,8 +73,28 @@ func (p *pacedListener) Accept() (net.Conn, error) {
 // A line is where commands with no ticket wait.
 type line struct {
 	turns   *throttle.Queue
-	pace    pace // for whoever has the turn
+	head    atomic.Int32 // how many may have a turn at once
 	waiting atomic.Int32
+
+	mu   sync.Mutex
+	pace pace
+}
+
+func newLine() *line {
+	l := new(line)
+	l.turns = throttle.NewElasticQueue(func() int { return max(int(l.head.Load()), 1) })
+	return l
+}
+
+// next returns how long a command that has its turn must wait.
+func (l *line) next(gap time.Duration) time.Duration {
+	l.head.Store(int32(min(headStart/max(gap, 1), maxHead)))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if latest := time.Now().Add(headStart); l.pace.last.After(latest) { // Those who got their turns at a quicker pace must not stop the line for seconds.
+		l.pace.last = latest
+	}
+	return l.pace.next(gap)
 }
 
 // An entry is one connection's way in.
@@ -92,12 +116,12 @@ func AwaitPace(ctx context.Context, sender any, patience time.Duration) error {
 	if !ok || e.ticket.Swap(nil) != nil {
 		return nil
 	}
-	l := &e.server.line
+	l := e.server.line
 	l.waiting.Add(1)
 	defer l.waiting.Add(-1)
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if err := l.turns.Do(waiting, throttle.Ordinary, []any{sender}, func() { _ = throttle.Sleep(waiting, l.pace.next(e.server.gap())) }); err != nil {
+	if err := l.turns.Do(waiting, throttle.Ordinary, []any{sender}, func() { _ = throttle.Sleep(waiting, l.next(e.server.gap())) }); err != nil {
 		return err
 	}
 	return waiting.Err()

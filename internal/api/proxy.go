@@ -24,11 +24,11 @@ func (s *Server) ServeProxies(listener net.Listener, config *tls.Config, trusts 
 	}), config, nil)
 }
 
-// admitCaller finds a place for the caller of a request that a proxy has sent, and returns the status of the reply.
+// admitCaller finds a place for the caller of a request that a proxy has sent, or returns the status with which to refuse it.
 //
 // It believes only the last address, since a proxy adds its own word after whatever the caller wrote. It refuses a request
 // that has none, or a proxy that passed on its callers' forgeries untouched would seem to work.
-func (c *conn) admitCaller(header http.Header) (status int) {
+func (c *conn) admitCaller(header http.Header) (refusal int) {
 	said := strings.Join(header[callerField], ",")
 	address, err := netip.ParseAddr(strings.TrimSpace(said[strings.LastIndexByte(said, ',')+1:]))
 	if err != nil {
@@ -37,7 +37,7 @@ func (c *conn) admitCaller(header http.Header) (status int) {
 	} else if !c.stream.Place.CallFrom(address.Unmap().WithZone("")) {
 		return http.StatusServiceUnavailable
 	}
-	return http.StatusOK
+	return 0
 }
 
 // warn logs a message, but only once a minute.

@@ -27,14 +27,14 @@ type Server struct {
 	alive   context.Context
 	stop    context.CancelFunc
 	workers *throttle.Workers
-	line    line
+	line    *line
 	warned  *throttle.Limiter[string]
 }
 
 // NewServer makes a server for service, which lets commands in a gap apart: see pace.go.
 func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Server {
 	s := &Server{service: service, door: door.ForDevices(), gap: gap, log: log}
-	s.line.turns, s.warned = throttle.NewQueue(1), throttle.NewLimiter[string](0)
+	s.line, s.warned = newLine(), throttle.NewLimiter[string](0)
 	s.alive, s.stop = context.WithCancel(context.Background())
 	s.workers = throttle.NewWorkers(s.alive)
 	return s

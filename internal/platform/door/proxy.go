@@ -58,7 +58,7 @@ func (c *Conn) CallFrom(address netip.Addr) (admitted bool) {
 
 func (c *Conn) rejoinPool(now time.Time) {
 	if c.passTo(netip.Addr{}) {
-		c.arrived, c.answered, c.paidUntil = 0, 0, now
+		c.arrived, c.answered, c.unproved, c.paidUntil = 0, 0, 0, now
 	}
 }
 
@@ -86,7 +86,7 @@ func (c *Conn) ChargeUnproved(empty bool) error {
 	if empty {
 		cost = emptyCost
 	}
-	if !c.proxied || c.door.unproved.Take(networksOf(c.address)[0], cost, time.Now()) == 0 {
+	if !c.proxied || c.pooled() || c.door.unproved.Take(networksOf(c.address)[0], cost, time.Now()) == 0 {
 		return nil
 	}
 	return c.AwaitTurn()
