@@ -94,6 +94,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Longer notes, and smaller entries](smaller-entries.md) | A note takes one byte for each letter, within the 48 that an old till reads. A device packs the entries of a sync to under half their size. |
 | [Overload](overload.md) | Pace new connections, because handshakes starved the consensus. |
 | [One measure of load, and one queue](one-queue.md) | Let callers in as fast as requests finish, whatever the node is short of. In a rush, read only what cannot wait. |
+| [Machines in front](proxies.md) | Pacing by command, callers named by trusted proxies, what nginx and HAProxy take off a node, and what is left of a connection's cost. |
 | [Refills really go first](refills-first.md) | Only commands may slow the door, since a node cannot tell what a caller in the kernel's queue wants. |
 | [Waiting out a rush](lobby.md) | A payee keeps its connection, and its node wakes it. What a seat costs, and how the first version collapsed. |
 | [Waiting by notices, and not by timers](notices.md) | A device waits for as long as f+1 nodes sign that it should, so a long line adds no work. |

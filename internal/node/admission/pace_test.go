@@ -42,8 +42,8 @@ func TestOnlyACommandThatAddsToTheLoadWaitsForThePace(t *testing.T) {
 		Gate: gate, Pending: NewPending(metrics.New(), gate), Replica: replica.New(coop.Roster.Charter, nil, 0, nil), Verifier: coop.Verifier,
 		Clear: func(_ context.Context, v *protocol.Verified) (*protocol.Verified, error) { return v, nil },
 	}
-	gaps, listener := make(chan time.Duration), fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
-	server := api.NewServer(admitting{Admitter: admitter}, func() time.Duration { return <-gaps }, slog.Default())
+	inLine, gaps, listener := make(chan struct{}), make(chan time.Duration), fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := api.NewServer(admitting{Admitter: admitter}, func() time.Duration { inLine <- struct{}{}; return <-gaps }, slog.Default())
 	defer server.Close()
 	go server.ServeProxies(listener, nil, netip.Addr.IsLoopback)
 	submit := func(raw []byte) *protocol.Error {
@@ -69,7 +69,11 @@ func TestOnlyACommandThatAddsToTheLoadWaitsForThePace(t *testing.T) {
 	refusals := make(chan *protocol.Error)
 	joinLine := func(raw []byte) {
 		go func() { refusals <- submit(raw) }()
-		require.Eventually(t, func() bool { return server.Queued() == 1 }, time.Minute, time.Millisecond)
+		select {
+		case <-inLine:
+		case refusal := <-refusals:
+			t.Fatal("it did not wait, and got ", refusal)
+		}
 	}
 
 	copied := order(1)
@@ -79,7 +83,7 @@ func TestOnlyACommandThatAddsToTheLoadWaitsForThePace(t *testing.T) {
 	require.Nil(t, submit(answered))
 	require.NotNil(t, submit([]byte("a forgery")))
 	confirmElsewhere(copied)
-	time.Sleep(staleAfter)
+	time.Sleep(2 * staleAfter)
 	gaps <- 0
 	require.Nil(t, <-refusals)
 	require.Zero(t, gate.Load.Fullness(), "it was confirmed while it waited")

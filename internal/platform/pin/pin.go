@@ -21,7 +21,9 @@ import (
 var ErrWrongKey = errors.New("the other end does not hold the key that the charter names")
 
 // Server returns the configuration of a listener that proves it holds key.
-func Server(key ed25519.PrivateKey) (*tls.Config, error) { return serve(key, base(), &x509.Certificate{}) }
+func Server(key ed25519.PrivateKey) (*tls.Config, error) {
+	return serve(key, base(), &x509.Certificate{})
+}
 
 // Named is Server for other programs, which pin the whole certificate and must find a name in it. The
 // same key always has the same certificate. They keep their connections, so the hybrid key exchange costs little.
