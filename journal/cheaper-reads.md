@@ -59,10 +59,11 @@ Three traps were found while writing it:
 - If one goroutine checked all callers' signatures, a stranger's flood would go first come, first served. So each caller still waits for its own turn, and the first to get one checks up to 16. One forgery makes its batch cost about half as much again as checking singly.
 
 ## What did not pay
+- **The account's JSON by hand** is in the figures above, and was then taken out ([patch](cheaper-reads-json.patch)). It saved 14 µs of a read's 770, and wrote every field of an account a second time.
 - **Other levels of deflating.** Levels 2 to 4 took 173 to 212 µs. Huffman codes alone took 87, but left 4,839 bytes. The stateless encoder was level with the quickest.
 - **Pebble's `Get` in place of an iterator,** for the row of the account's own run: 9 to 11 µs against 12 to 15, which is 1% of a read.
 - **Keeping written generations in memory.** Small runs end a generation at each checkpoint, and so make this look good. At full size a generation is full before the next checkpoint. We did not build it.
-- **A binary form of the account.** JSON lets a later version add a field that old devices pass over. Writing the same bytes by hand keeps that, and helps old devices' reads too.
+- **A binary form of the account.** JSON lets a later version add a field that old devices pass over.
 
 ## What is left
 In the test above, a read's time now goes as follows.
