@@ -4,13 +4,14 @@
 
 The aim was that a node's CPU on a tenth of `federation.json` should fall to half of 00f66016's. Reads and TLS are about 60% of it. This page is about the rest, which every node pays for every command.
 
-**That part did not halve.** What landed saves about 3% of a node's time, by our sum of the shares below. The one large cost is checking signatures, and the way to halve that is kept as a patch.
+**That part did not halve.** What landed saves 2 or 3% of a node's time, by our estimate from the shares below, which is less than whole runs can show. The one large cost is checking signatures, and the way to halve that is kept as a patch.
 
 All figures are from six cores of an Intel Xeon on which other work kept the load between 30 and 80. So trust the counts and the ratios, and not the times.
 
 ## Where it went
 
 These are shares of a node's profile at a6f840cf, from one run each. The federation ran at `--scale 0.02` with one node dead and one slow liar, and was short of processors. The burst ran at the same scale.
+Both profiles began before the set-up had ended, and so overstate signatures and applying. Counting the federation's commands instead, we estimate its batches at 7%.
 
 | | Federation | Burst |
 |---|---|---|
@@ -49,11 +50,21 @@ We also made a block's list of postings ready in advance. The random test failed
 | Lanes, choosing multiples in Go | 29, 24, 30 | 20, 17, 21 | 17, 17, 18 |
 | Lanes, with the processor's gather, as in the patch | 23, 26, 27 | 16, 18, 18 | 15, 18, 15 |
 
-That would save about 6% of a node in the federation, on processors that have those instructions. Its tests compare the field with big numbers at every edge, and the points and verdicts with the library's.
+That would save about 4% of a node in the federation, by the same estimate, on processors that have those instructions. Its tests compare the field with big numbers at every edge, and the points and verdicts with the library's.
 
 It did not land, because it is a second Ed25519, of 400 lines with 100 in assembly, on the path that guards members' money. Nobody but its author has read it. Apply it once a node's CPU is what limits a cooperative, and after a review.
 
-## Suspects that were cleared
+## Whole runs
+
+These are single runs of that federation, all short of processors. None broke a promise. The second shared its cores with tests, and more of its set-up was profiled.
+
+| | A node's CPU, s | Verifying blocks, by profile |
+|---|---|---|
+| a6f840cf | 30.9 | 14.7% |
+| What landed | 29.6 | 19.4% |
+| That, with the patch | 29.3 | 9.0% |
+
+## The suspects
 
 - **A dead node and a slow liar add nothing to a block.** With both, at 75 syncs a second and 30 ms apart, blocks were 57 ms apart at the median and 83 ms at p99. The liar had two slow turns, and was then skipped. Yet the p99 wait was 910 ms. We think that is devices which asked the liar first, as in [the tempo](tempo.md), but did not trace them.
 - **The links' window** already widens with the rate that peers have acknowledged. We did not find it in the way, but could not load it either.
