@@ -89,8 +89,11 @@ func TestEachRefillPassesThePaceOnceOnANewConnectionOrAnOldOne(t *testing.T) {
 func TestCallersWhoOnlyReadTakeNoneOfARefillsPace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, began := servePipes(t), time.Now()
+		var readers sync.WaitGroup
+		defer readers.Wait()
 		for range 500 {
-			go p.dial()(wire.Read, "a query")
+			call := p.dial()
+			readers.Go(func() { call(wire.Read, "a query") })
 		}
 		p.dial()(wire.Submit, "a refill")
 		require.Less(t, time.Since(began), 30*fullGap) // Otherwise it would take 500.
