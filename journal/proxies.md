@@ -53,17 +53,17 @@ Requests that prove no key are counted by address, since a caller has no connect
 
 The means fall by 140 to 340 µs, which is no more than the runs differ by. At this rate most of a node's time goes on small blocks. A proxy spends more than it saves, so it pays only on another machine.
 
-With more devices at once, each makes more connections, and the gain is plainer. These are single runs at `--scale 0.003`, all short of CPU:
+With more devices at once, each makes more connections, and a node saves more. These runs are at `--scale 0.003`, and all were short of CPU. Where there are two, the second came after the convoy was mended.
 
 | In front | `--time-scale 0.1`: node's µs; informed, p99 | `--time-scale 0.04`, and all four nodes on one core |
 |---|---|---|
 | Nothing, before this work | | 2,808; 9.5 s |
-| Nothing | 3,745; 5.2 s | 2,771; 7.5 s |
-| nginx 1.22 | 3,062; 8.0 s | 2,063; 6.3 s |
-| HAProxy 2.6 | 2,973; 8.8 s | 3,179; 23.9 s |
+| Nothing | 3,745; 5.2 s | 2,771; 7.5 s, and 2,434; 4.4 s |
+| nginx 1.22 | 3,062; 8.0 s | 2,063; 6.3 s, and 2,286; 7.3 s |
+| HAProxy 2.6 | 2,973; 8.8 s | 3,179; 23.9 s, and 2,891; 20.8 s |
 | nginx 1.31 | 3,054; 7.1 s | |
 
-**A proxy that is short of CPU makes things worse.** In the last column HAProxy shared three cores with the devices. In a second such run it finished only 40 to 120 handshakes a second.
+**A proxy that is short of CPU makes things worse.** In the last column HAProxy shared three cores with the devices. In another such run, which was stopped early, it finished only 40 to 120 handshakes a second.
 Requests stayed in it for longer, so it opened more connections to the node, 1,137 for 2,626 requests, and each of those cost it another handshake. It has not been run with cores of its own.
 
 ## The node's own connections
