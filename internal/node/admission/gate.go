@@ -3,7 +3,7 @@
 //
 //	new callers               in the kernel's queue   as fast as the node finishes commands
 //	other callers' commands   on their connections    at the same pace
-//	look-ups                  on their connections    fewer cores as the node fills
+//	look-ups                  on their connections    down to half the cores as the node fills
 //	hand-ins                  on their devices        as the Room has it: what refills leave, but never nothing
 //
 // Turning work away would cost a handshake and an upload each time. So the node refuses only what has
@@ -117,7 +117,8 @@ func NewGate() *Gate {
 	g.Room = newRoom(g.backlog, g.Load.Slack)
 	// Look-ups leave a turn for checking orders and hand-ins, however long they take.
 	g.Queue = throttle.NewElasticQueue(func() int { return max(cores, int(g.lookingUp.Load())+1) })
-	g.lookUps = throttle.NewElasticQueue(func() int { return max(int(math.Ceil(float64(cores)*(1-g.Load.Fullness()))), 1) })
+	// A node is also full while it only waits for slow peers, and each refill is followed by three look-ups. So they keep half of the cores.
+	g.lookUps = throttle.NewElasticQueue(func() int { return int(math.Ceil(float64(cores) * min(max(2*(1-g.Load.Fullness()), 0.5), 1))) })
 	return g
 }
 

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -111,4 +113,25 @@ func TestOnlyRefillsThatWaitMakeANodeCrowded(t *testing.T) {
 		}
 		require.Equal(t, c.crowded, gate.Busy(), name)
 	}
+}
+
+func TestLookUpsKeepHalfOfTheirCoresInAFullNode(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	synctest.Test(t, func(t *testing.T) {
+		atOnce := func(refills int) int32 {
+			gate, working, done := NewGate(), new(atomic.Int32), make(chan struct{})
+			defer close(done)
+			for range refills {
+				gate.Load.Begin()
+			}
+			for range 20 {
+				go func() {
+					_ = gate.LookUp(t.Context(), ledger.Holder{Account: 1}, protocol.PublicKey{}, nil, func() { working.Add(1); <-done })
+				}()
+			}
+			synctest.Wait()
+			return working.Load()
+		}
+		require.Equal(t, []int32{6, 6, 3}, []int32{atOnce(0), atOnce(20), atOnce(1000)})
+	})
 }

@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	// itemsPerHead sizes the heads in memory by the generation: a million of them, in 56 MiB, by default.
-	itemsPerHead = 4
+	// Memory has as many heads as a generation has items: 4 million, in 224 MiB, by default. That is enough for the runs of a
+	// million devices and their payees. Opening reads only one in openedShare of them, since a million take a second or two.
+	openedShare = 4
 	// maxEarlierRuns is how far back a device's runs are followed before a seek in the database is quicker.
-	maxEarlierRuns = 8
+	maxEarlierRuns = 32
 	// deviceBuckets bounds the memory for devices, at 32 MiB.
 	deviceBuckets = 1 << 22
 )

@@ -98,7 +98,7 @@ func open(fsys disk.FS, folder string, archive Archive, generation int, log *slo
 		return nil, err
 	}
 	x := &Index{
-		db: db, archive: archive, generation: generation, heads: newHeads(generation / itemsPerHead),
+		db: db, archive: archive, generation: generation, heads: newHeads(generation),
 		backlog: make(chan *block, maxBacklog), writing: make(chan struct{}, 1), advanced: make(chan struct{}),
 	}
 	if err := x.resume(); err != nil {

@@ -27,7 +27,7 @@ func (x *Index) resume() (err error) {
 	}
 	return x.browse(x.progress, func(r *reader) {
 		last := x.progress.Postings
-		number := last - min(last-r.Floor.Postings, x.heads.size)
+		number := last - min(last-r.Floor.Postings, max(x.heads.size/openedShare, 1))
 		r.each(postingKey(number+1), func(_, value []byte) {
 			p, err := readRow(value)
 			if number++; r.check(err) {
