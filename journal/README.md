@@ -180,6 +180,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Mending, from b16f41dc on](mending-again.md) | The same for the next fixes. |
 | [Mending, from b2efe785 on](mending-a-third-time.md) | The same for the fixes after those. |
 | [Mending, from c82abb43 on](mending-a-fourth-time.md) | The same for the last fixes, with the leads that are left. |
+| [Room for returns](room-for-returns.md) | Why returning payees jammed the nodes again, and how their returns now make room for hand-ins. |
 | [Returning payees on one machine](payees-on-one-machine.md) | Unsettled receipts with 30,000 payees: one cause fixed, a guess that failed, and a collapse that is left. |
 | [The main job under faults](the-main-job-under-faults.md) | The whole burst and three tenths of the federation, with one node dead and one lying. |
 | [Weakened promises](weakened-promises.md) | Where the documents of release 2.0.0 had a caveat in place of a fix. |

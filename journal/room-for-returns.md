@@ -1,0 +1,54 @@
+# Room for returns
+
+## The problem
+
+[One visit](one-visit.md) was tuned on runs with no faults, and on a tenth of the federation. Three runs of a6f840cf then showed the same fault.
+
+| Run | What happened |
+|---|---|
+| The whole burst, with one node dead and one slow liar; seed 5200404, on a busy host | The wait was 2.4 s at p99. Devices settled in 73 s at the median and 371 s at p99, and came back 1.22 million times, with 12.7 connections each. With no faults those were 0.65 s, 0.67 s, 173 s, 337,000 and 2.8. |
+| [The whole federation](the-whole-federation.md) | Devices came back 4.57 million times, and handed in 256,000 receipts. Two promises were broken. |
+| Three times what seven nodes on one core could serve, twice | Refills fell from 130 or 160 a second to 75, while reads rose. The same two promises were broken. |
+
+The room closed whenever commands were slow, and it took putting a device off to be free. But a return costs a handshake and a signed read, which in the burst is 5 ms of the nodes' and the lab's time.
+With N devices put off for 48 s at most, N/48 come back each second, which for the federation is over twice the first wave. They kept commands slow, so the room stayed shut, nobody settled, and all came back.
+
+We had tried doubling the nodes' time away, from 16 to 32 s. In one run of the whole burst on a very busy host that gave a wait of 714 ms, a p99 of 195 s and 2.59 connections, which was no cure.
+
+## What changed
+
+**Returns earn room.** Each device that is put off, beyond the number that have just been refilled, adds 12 KiB to a credit that hand-ins may spend beyond the window. That is about the return's own cost, so the nodes waste at most about half of their time, and the returns end.
+Counting against refills needs no mark on a returning device, and lets a wave of refills go first. A device with up to three open receipts is never put off, since its return would cost more than they do.
+
+**The delay is the least of the last eight blocks.** A queue slows every block, and a dead proposer or a liar only some. The old rule compared each block with a usual delay that followed the quickest, and could fall by 20% a block but rise by only 5%. So noise alone shut the window.
+The usual delay was itself unsteady: it began at 116, 147 and 163 ms in three runs of one load. The aim is now never under 200 ms.
+
+**The time away follows the device's own pace.** If a fifth of its receipts have settled in the 10 s of a shortage, the rest should take about 40 s. That replaces twice the shortage, up to 16 s.
+
+**A large block proves a crowd.** A device stayed away for 8 s at first, so that a liar could not hold it for long, and the first wave's payees came back into that wave. The length of its confirmation's Merkle path shows how many commands changed the ledger in its block, and 2f+1 nodes have signed that.
+It now adds 0.1 s for each. The bound of 48 s for each liar stands, and a new one of 85 s from the first visit keeps two liars within 110 s.
+We first added time for each open receipt too. That would have kept a busy till from news of a cheat for longer than a test allows, and the block alone is enough.
+
+**A device that full queues have dropped tries the other nodes sooner.** Its gaps doubled from 20 s, while its kernel also repeated each call ever more rarely. In the model of [bug 1500](bugs/1500-a-crowd-kept-its-own-overload-going.md), whose ideal is 100 s:
+
+| The gaps after the third node | Crowds whose last payee took over 120 s | The worst |
+|---|---|---|
+| 20 to 40 s, doubling | 8 of 40 | 131 s |
+| 20 to 40 s | 1 of 40 | 132 s |
+| **25 to 30 s twice, and then 5 to 10 s** | 0 of 60 | 101 s |
+
+## What each change gains
+
+These are single runs of a fifth of the burst at its true rate, on an idle machine with seed 5300202. Times away were cut to a quarter, so that returns weigh about as much as in the whole. [The switches](room-for-returns-switches.patch) were on a6f840cf, with no credit.
+
+| | Wait, p99, ms | Settled, p99, s | Returns | Connections | A node's CPU; the lab's, s |
+|---|---|---|---|---|---|
+| One dead and one slow liar | 1,056 | 52 | 60,000 | 3.76 | 160; 728 |
+| With the least of eight blocks | 1,017 | 35 | 28,700 | 2.47 | 141; 599 |
+| And the device's own pace | 1,021 | 34 | 21,000 | 2.16 | 139; 574 |
+| No faults | 538 | 33 | 44,400 | 2.14 | 127; 618 |
+| With the pace alone, on a busy host | 794 | 40 | 43,700 | 2.17 | 136; 664 |
+| With both, allowing 50 ms | 627 | 30 | 25,300 | 1.67 | 124; 576 |
+
+The trace showed that commands took about 210 ms with a window of 50 KiB, and 245 ms with one of 900. So the delay is mostly the machine's, and a window that follows it closely only swings.
+The credit and the large block were not measured by themselves. [The federation's second run](the-whole-federation.md) is the first with them.
