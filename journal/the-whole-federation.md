@@ -107,3 +107,8 @@ Memory, the lines and applying blocks were not limits.
 - **We first read the late rise in `syncs_total` as refills that had been shut out,** and passed that on. The counter includes hand-ins. It had passed a million by 276 s, and the check showed how few hand-ins there had been.
 - **We judged the devices' machines by their idle time,** and so missed that the lab was holding devices back. Only the final report says so.
 - **We sampled nothing about the room,** since a node has no metric for its window or for the devices that it puts off. So the main cause is an inference.
+
+## The second run
+
+In f44bacfd returns earn room for hand-ins, payees with up to three open receipts are never put off, a crowd's payees stay away for up to 48 s at once, and reads, commands and the lab are cheaper.
+The machines, the seed and the faults are those of the first run. **Does the jam end, does the table hold, and if not, what limits it now?**
