@@ -55,9 +55,9 @@ Both promises are about time. No other was broken, and no spend was refused.
 
 ### The timeline
 
-These are for each second, and for all seven nodes together. Commands are syncs and hand-ins. The packets are those dropped at a full listen queue.
+These are for each second, and for all seven nodes together. Syncs leave out hand-ins, which no metric counts. The packets are those dropped at a full listen queue.
 
-| Seconds | New devices | Commands | Reads | Connections: dialled; accepted | Packets dropped | Blocks | Node 6's cores: used; idle |
+| Seconds | New devices | Syncs | Reads | Connections: dialled; accepted | Packets dropped | Blocks | Node 6's cores: used; idle |
 |---|---|---|---|---|---|---|---|
 | 12 to 24 | 8,600 | 8,400 | 9,500 | 24,000; 18,000 | 12,000 | 4.8 | 5.0; 1.0 |
 | 24 to 36 | 8,600 | 5,600 | 8,900 | 35,000; 15,000 | 79,000 | 3.7 | 4.1; 1.7 |
@@ -93,7 +93,7 @@ At 15 s that is about 570 µs for each device that the committee served. Syncs t
 
 1. **Payees who are put off keep the doors full.** Devices came back 4.57 million times, and handed in only 256,000 receipts. Each return costs a handshake and a signed read, and waits in the same listen queue as refills.
    We infer from the code that this feeds itself. Once a node's load passes a quarter, callers at its door count as a backlog of refills, and a full queue shrinks the room to its least. Payees are then put off for 8 to 45 s, and their returns fill the queue.
-   Commands rose sevenfold, to 4,100 a second, once the queues had emptied. We did not sample the room itself. This is [bug 1500](bugs/1500-a-crowd-kept-its-own-overload-going.md).
+   Syncs rose sevenfold, to 4,100 a second, once the queues had emptied. We did not sample the room itself. This is [bug 1500](bugs/1500-a-crowd-kept-its-own-overload-going.md).
 2. **With a node off, the door is paced while cores stand idle.** Blocks fell to 2.8 a second, and a node's load swung between 0.2 and 2.8. The gap between callers grows with the cube of that, and holds back readers too.
    Node 6 accepted about 1,800 connections a second with two cores idle. Two of node 0's four lists of goroutines had its accepting loop asleep in that gap.
 3. **There is no headroom even before a fault.** At the first wave's rate a node had one core idle. In a trace of one second at 160 s, node 0's accepting loop spent 0.49 s waiting for a processor after it had yielded.
@@ -104,11 +104,92 @@ Memory, the lines and applying blocks were not limits.
 
 - **A tenth of the size misled us again.** There the wave is over in six seconds, before any payee returns, and 99% were informed in 9 to 11 s.
 - **We did not look at stolen time until the run was half over.** It was mostly under 0.6 of a core during the enrolment, and came and went during the set-up. Every later run should give it for each node.
-- **We first read the late rise in `syncs_total` as refills that had been shut out,** and passed that on. The counter includes hand-ins. It had passed a million by 276 s, and the check showed how few hand-ins there had been.
+- **We misread the late rise in `syncs_total` twice.** We first took it for refills that had been shut out, but the counter had passed a million by 276 s. We then took it for hand-ins, which the counter leaves out. It counts repeated and closing syncs too, and we cannot tell those apart.
 - **We judged the devices' machines by their idle time,** and so missed that the lab was holding devices back. Only the final report says so.
 - **We sampled nothing about the room,** since a node has no metric for its window or for the devices that it puts off. So the main cause is an inference.
 
-## The second run
+## The second run jammed at the look-ups
 
 In f44bacfd returns earn room for hand-ins, payees with up to three open receipts are never put off, a crowd's payees stay away for up to 48 s at once, and reads, commands and the lab are cheaper.
 The machines, the seed and the faults are those of the first run. **Does the jam end, does the table hold, and if not, what limits it now?**
+
+It took 68 core-hours. Node 3 fell silent and lost power at 29 s, was started at 90 s, and was voting only at 162 s.
+
+**The jam does not end, and every time in the table is missed by more than before.** Hand-ins did get in: there were 943,000, where the first run had 256,000. Returns fell from 4.57 million to 709,000, and 53% of devices settled in one visit, where 5% had.
+But the listen queues still overflowed when the lab stopped, at 420 s. "Never" means not by then.
+
+| | Target | This run | The first run |
+|---|---|---|---|
+| Informed, p99 | 5 s | **never** (the median is 63 s) | 237 s (24 s) |
+| Every vendor informed | 15 s | **never** (357 s at p99) | 326 s |
+| All of a device's receipts settled, p99 | 120 s | **never** (the median is 143 s) | 406 s (252 s) |
+| The last receipt, after the end | 30 s | **5.3% open after two minutes** | 0.1% open |
+| An honest node's memory | 8 GiB | 4.3 GiB | 4.0 GiB |
+| Promises | all | **two broken** | two broken |
+
+The same two promises about time were broken. For `receipts_settle`, 2.27 million receipts were open, although all but 24,255 spends had been confirmed. So their payees had only to be told.
+For `eventually_confirmed`, 14,648 of the workload's syncs and 127,474 closing ones were unfinished, and the checker counted 16,488 breaches by logs that were not confirmed to their ends. No other promise was broken, and no spend was refused.
+
+| Who | Devices | Unfinished | The wait: median; p99 | Informed: median; p99 | Settled: median; p99 | In one visit | Returns; connections, each |
+|---|---|---|---|---|---|---|---|
+| The first wave | 498,727 | 3,201 | 7.5; 357 s | 9.2 s; never | 227 s; never | 13% | 1.4; 13.8 |
+| The second wave | 401,489 | 10,411 | 84 s; never | 90 s; never | 94 s; never | 95% | 0.01; 8.7 |
+| Rural devices | 100,152 | 1,036 | 82 s; never | 92 s; never | 117 s; never | 82% | 0.2; 11.2 |
+| Vendors | 200 | 0 | 7.5; 343 s | 10.0; 357 s | never | 3% | 2.4; 20.7 |
+
+### What spoils the second run's times
+
+- **The host took about 4 of node 2's 8 cores throughout.** It took about 1 from node 0, and from node 6 until 156 s. Nodes 1 and 4 lost 0.5 or less on average until 240 s. That is less than in the first run's first wave, and node 4 jammed like the rest.
+- **The lab was full again,** though for 1.09 million actions and not 3.6 million. The devices' machines had 2.5 to 4.1 cores idle on average, and the busiest as little as 0.4. The host stole 1.0 to 2.1 from them, and their processes waited 2.3 times as long as they ran.
+
+### The second run's timeline
+
+These are for each second, and for all nodes together, but the liar's reads are not counted. Reads that were lost were refused as busy, or failed, as when the caller has gone. A read's time is node 6's mean for its look-up and its peers' signatures.
+
+| Seconds | Syncs | Spends | Reads: answered; lost | A read takes | Connections: dialled; accepted | Packets dropped | Blocks | Node 6's cores: used; idle |
+|---|---|---|---|---|---|---|---|---|
+| 12 to 24, with 8,600 new devices | 8,400 | 586,000 | 7,800; 280 | 1.2 s | 23,000; 17,000 | 15,000 | 5.0 | 4.7; 1.2 |
+| 24 to 36 | 5,900 | 451,000 | 7,900; 580 | 2.2 s | 29,000; 13,000 | 58,000 | 4.3 | 4.1; 1.3 |
+| 36 to 60, with node 3 off | 4,800 | 335,000 | 4,900; 850 | 0.7 s | 39,000; 8,400 | 219,000 | 3.7 | 3.7; 1.4 |
+| 60 to 96, between the waves | 2,600 | 233,000 | 4,900; 1,000 | 3.5 s | 27,000; 6,300 | 214,000 | 3.8 | 3.9; 1.6 |
+| 96 to 156, with 7,000 new devices from 120 s | 1,300 | 109,000 | 6,200; 1,600 | 3.8 s | 33,000; 21,000 | 209,000 | 3.7 | 4.3; 1.2 |
+| 156 to 240 | 2,900 | 26,000 | 7,300; 2,200 | 3.7 s | 30,000; 21,000 | 100,000 | 6.0 | 4.6; 1.2 |
+| 240 to 300 | 2,800 | 4,700 | 3,900; 4,200 | 4.1 s | 29,000; 22,000 | 64,000 | 6.5 | 4.6; 1.5 |
+| 300 to 360 | 2,000 | 2,000 | 3,200; 4,500 | 4.4 s | 28,000; 23,000 | 61,000 | 7.7 | 4.7; 1.4 |
+| 360 to 420 | 1,400 | 840 | 3,400; 4,400 | 4.1 s | 12,000; 12,000 | 20,000 | 7.6 | 4.8; 1.5 |
+
+Every listen queue had overflowed by 24 s, before the power was cut. By 120 s, 88% of all spends were confirmed, but only 490,000 syncs had been ordered. Over 12 s, a line carried at most 280 Mbit/s in and 260 out.
+
+These are profiles of 10 s on node 6. The last three rows are not further shares: they come from the same profiles, and from a list of goroutines after each.
+
+| From | 15 s | 45 s | 100 s | 150 s | 200 s | 300 s |
+|---|---|---|---|---|---|---|
+| Cores | 4.7 | 3.8 | 4.1 | 4.1 | 4.5 | 4.7 |
+| Handshakes | 19% | 18% | 14% | 11% | 13% | 14% |
+| Its own reads | 9% | 15% | 24% | 24% | 18% | 21% |
+| Signing other nodes' reads | 7% | 9% | 15% | 16% | 17% | 23% |
+| Collecting garbage | 17% | 16% | 18% | 16% | 15% | 18% |
+| Accepting, HTTP and closing | 10% | 9% | 8% | 12% | 12% | 12% |
+| Checking syncs and hand-ins | 15% | 13% | 9% | 10% | 10% | 4% |
+| Applying, saving, indexing and checkpoints | 16% | 13% | 5% | 3% | 10% | 1% |
+| Consensus and the links | 4% | 4% | 4% | 4% | 3% | 3% |
+| Cores on look-ups | 0.3 | 0.4 | 0.8 | 0.8 | 1.0 | 1.7 |
+| Cores on seeks in the index's database | 0.01 | 0.02 | 0.09 | 0.08 | 0.54 | 1.2 |
+| Callers' reads in line for a look-up | 2,453 | 2,266 | 1,396 | 3,162 | 5,331 | 5,656 |
+
+### What limits the second run
+
+1. **Reads wait in line for a look-up, and fill the door meanwhile.** A read keeps its place for up to 5 s in that line, and the door has 6,144 places. From 156 s, nodes 0, 1, 4 and 6 had more files open than that in at least 96% of samples.
+   A full door turns refills away with everybody else, although a command that got in then took only 0.3 to 0.6 s. From 96 to 156 s the nodes accepted about three connections for each answer.
+2. **That line is narrow while cores stand idle.** It has `ceil(6 × (1 − load))` turns, which a node's own reads share with its peers'. So it had one turn in about three quarters of the samples until 96 s.
+   Look-ups got 0.3 to 0.4 of a core in the first wave, while node 6 had over one core idle, and node 4 over two. The line was thousands long by 25 s.
+3. **From about 200 s, look-ups go to the database.** Seeks took 1.2 cores at 300 s, against 0.03 in the first run. Most were to find the runs that hold a payee's receipts. From 240 s more reads were lost than answered, and the nodes answered about a fifth as many as in the first run.
+   We infer that the first wave's postings had left the index's ring of 1,048,576 heads. The workload has 1.1 million payers, and a hand-in can add a posting. We did not sample the number of postings.
+4. **The first wave still has no headroom.** The nodes ordered 8,400 syncs a second of 8,600 before the fault, and 4,800 with node 3 off. We infer that what reads and commands had saved went on hand-ins, since 586,000 spends were confirmed a second, against 342,000.
+
+Memory and the lines were not limits. The liar, which holds answers back, reached 6.8 GiB.
+
+### Mistakes and wrong guesses in the second run
+
+- **We took returns for the whole cause of the jam.** They fell by 85%, and the jam was worse. Fewer returns were not enough, since those who did get in waited inside.
+- **We again had no metric for hand-ins, the room or the line for look-ups.** So the timeline shows hand-ins only through the spends that they confirmed.
