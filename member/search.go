@@ -8,7 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A word of a search matches any part of a payment's texts, or its amount as the screens write that.
+// A word of a search matches any part of a payment's texts, its whole number, or its amount as the screens write that.
 type word struct {
 	text   string
 	amount protocol.Amount // if the word is one
@@ -26,6 +26,9 @@ func wordOf(typed string) word {
 }
 
 func (w word) isIn(p *sales.Payment, amount, text string) bool {
+	if p.Kind == protocol.MovedBySpend && w.text == strings.TrimRight(p.ID, "b") { // the sides of a fork have one number
+		return true
+	}
 	if w.amount != 0 && (w.amount == p.Signed() || !w.signed && w.amount == p.Amount) {
 		return true
 	}

@@ -278,6 +278,17 @@ func (t *Table) Unpaid(e protocol.Entry, made protocol.Time) (u Unpaid, owed pro
 	return u, leftOf(due, append(parts, part{amount: e.Amount, due: due}))
 }
 
+// LastPart returns the ID of the newest payment towards a payee's request, or "".
+func (t *Table) LastPart(to protocol.AccountID, ref string) (id string) {
+	var newest int64
+	for _, p := range t.partsOf(to, FirstRef(ref)) {
+		if p.progress != Refused && p.Date >= newest {
+			id, newest = p.ID(), p.Date
+		}
+	}
+	return id
+}
+
 // Collected is what a payee has had towards one of its own requests.
 type Collected struct {
 	Tally

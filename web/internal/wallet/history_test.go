@@ -60,6 +60,16 @@ func TestASearchFindsAnAmountAsTheScreensWriteIt(t *testing.T) {
 	}
 }
 
+func TestASearchFindsAPaymentByItsWholeNumber(t *testing.T) {
+	m := newMarket(t)
+	m.sell(12)
+	m.sync()
+	first := fmt.Sprintf("%d:1", m.customer.Identity().Device)
+	found := find(m.stall, member.Search{Text: first})
+	require.Len(t, found, 1, "and not its tenth payment")
+	require.Equal(t, first, found[0].ID)
+}
+
 func TestASearchGoesOnBeyondWhatTheDeviceKeepsAndTheRestSaysWhatItLacks(t *testing.T) {
 	n, ctx := newTown(t), t.Context()
 	stall, ada := n.member(), n.member()
