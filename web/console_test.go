@@ -173,6 +173,9 @@ func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	first.Press("Sign and propose")
 	first.See("It lacks 1 signature")
 	first.Inspect("console-order")
+	require.NotRegexp(t, `[0-9a-f]{64}`, first.Text())
+	first.Eval(`() => document.querySelector("summary").click()`)
+	require.Regexp(t, `Member 449\s+[0-9a-f]{64}`, first.Text())
 	file := first.save("Save the order file")
 	c.KillNode(3)
 

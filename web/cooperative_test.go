@@ -196,6 +196,31 @@ func TestLong_TwoOrdersForTheSameMonthNowChargeItOnce(t *testing.T) {
 	ben.See("Did nothing", "not done a second time")
 }
 
+func TestLong_TheConsoleExplainsAPercentageTakesASecondChargeAndDatesItsOrders(t *testing.T) {
+	c := up(t)
+	ada := c.OpenAccount("Ada Thorne", 100_00).Account
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.computer.AtMidday()
+	d.Press("Cooperative's account")
+	d.Type("Percent of sales", "150")
+	d.Press("Review the dues")
+	d.See("Write a percentage from 0 to 100")
+
+	d.reviewAMonthNow("12")
+	d.carryOut("Charge every member 12.00")
+	d.Press("Cooperative's account")
+	d.Type("Amount from each member", "5")
+	d.Type("Reference, for a second charge", "new roof")
+	d.Press("Review the charge")
+	d.carryOut("Charge every member 5.00")
+	view := c.Account(ada)
+	require.Equal(t, protocol.Amount(17_00), view.DuesOwed-view.Balance)
+
+	d.Press("Orders")
+	d.See("Drafted on " + d.Eval(`async () => (await import("/console/format.js")).day(Date.now())`))
+	d.Inspect("console-dated-orders")
+}
+
 func TestLong_AnAbandonedDraftIsNotListedAsNeedingASignature(t *testing.T) {
 	c := up(t)
 	d := newWorkstation(t, c).signIn(c.StewardFile())

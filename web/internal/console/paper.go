@@ -15,6 +15,7 @@ type Paper struct {
 	Ref
 	Actions  []protocol.Action `json:"actions"`
 	Says     [][]Phrase        `json:"says"` // a sentence for all the accounts that are opened, and one for every other action
+	Drafted  protocol.Time     `json:"drafted"`
 	Expires  protocol.Time     `json:"expires"`
 	State    steward.State     `json:"state"`
 	Refusal  string            `json:"refusal,omitempty"`
@@ -68,6 +69,7 @@ func (s Steward) view(p entry) Paper {
 		SignedByMe: p.Orders.SignedBy(me), WithdrawnByMe: slices.Contains(p.Withdrawn, me), Unsent: p.unsent, Kept: p.own != nil,
 		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated, DoneBefore: p.Repeated() || p.own != nil && p.own.DoneBefore,
 	}
+	view.Drafted = view.Expires.Add(-protocol.DraftLife)
 	if view.Repeated && p.own.Source != (protocol.Hash{}) {
 		view.Repeated, view.ChosenAgain = false, true
 	}

@@ -50,10 +50,13 @@ async function inbox(signal) {
   ];
 }
 
+/** @param {{by?: string, drafted: number}} paper */
+const origin = ({ by, drafted }) => [by && words.proposedBy(by), words.draftedOn(day(drafted))].filter(Boolean).join(" · ");
+
 const paperRow = (paper, names) =>
   row({
     address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper, names).join("; "),
-    detail: paper.by && words.proposedBy(paper.by), end: paper.state === "draft" ? chip("info", "pen", words.states.draft) : stateChip(paper),
+    detail: origin(paper), end: paper.state === "draft" ? chip("info", "pen", words.states.draft) : stateChip(paper),
   });
 
 function stateChip({ state, signedByMe, withdrawnByMe, doneBefore, actions }) {
@@ -87,7 +90,7 @@ async function body(id, signal) {
   const summary = h("section.card.stack", {},
     h("div", {}, stateChip(paper)),
     describe(paper, names).map((sentence) => h("h2", {}, sentence)),
-    paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
+    h("p.small.soft", {}, origin(paper)),
     describe({ says: warnings }, names).map((warning) => notice("warn", warning)),
     unchecked && !session.clerk && (isOpen(paper) || paper.state === "draft") && notice("warn", words.unchecked),
     paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
@@ -142,11 +145,17 @@ function details(tables, { state }, names) {
   return tables.map(({ columns, rows }) => {
     const member = ([{ account }]) => names[account];
     const ofMembers = rows[0][0].account !== undefined;
-    return table([
-      ofMembers && [t.name, (row) => accountLink(row[0].account, member(row)?.name)],
-      ...columns.map((heading, i) => [heading, (row) => show(row[i]), rows[0][i].amount ? ".number" : ""]),
-      ofMembers && state !== "done" && [t.limits.was, (row) => (member(row) ? money(member(row).limit) : t.none), ".number"],
-    ].filter(Boolean), rows);
+    const shown = columns.map((heading, i) => [heading, (row) => show(row[i]), rows[0][i].amount ? ".number" : ""]);
+    // Beside a list of new members, their keys would leave room for few of them on a screen.
+    const keys = rows.length > 1 && columns.includes("Joins with") ? shown.splice(columns.indexOf("Public key"), 1) : [];
+    return [
+      keys.length > 0 && h("details", {}, h("summary", {}, words.showKeys), table([shown[0], ...keys], rows)),
+      table([
+        ofMembers && [t.name, (row) => accountLink(row[0].account, member(row)?.name)],
+        ...shown,
+        ofMembers && state !== "done" && [t.limits.was, (row) => (member(row) ? money(member(row).limit) : t.none), ".number"],
+      ].filter(Boolean), rows),
+    ];
   });
 }
 
