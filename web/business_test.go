@@ -116,7 +116,12 @@ func TestLong_AStandingOrderIsPaidOnceWhenTheWalletHasSignalAndSaysSoIfItIsNot(t
 	ada.inspectInBothLanguages("standing-order-late", "enough spending money", "dinero para gastar suficiente")
 	ada.Press("See the order")
 	ada.Inspect("standing-order")
+	ada.Press("Stop this standing order", "No, keep it")
+	ada.See("is not paid yet")
 	ada.Press("Stop this standing order")
+	ada.See("Do you want to stop it?")
+	ada.Inspect("stop-standing-order")
+	ada.Press("Yes, stop it")
 	ada.See("New standing order")
 	ada.Press("Back", "Back")
 	ada.allConfirmed()
@@ -175,6 +180,8 @@ func TestLong_AWalletAsksAgainAboutALinkWhenPayIsPressed(t *testing.T) {
 	ada.Press("Pay 25.00")
 	ada.See("See your history")
 	ada.inspectInBothLanguages("bill-paid-elsewhere", "See your history", "historial")
+	ada.Press("Show that payment")
+	ada.See("Payment number", "25.00")
 	require.Len(t, c.Statement(ada.key.Account), 1)
 }
 

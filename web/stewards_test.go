@@ -51,6 +51,19 @@ func TestLong_ALoweredLimitIsShownThoughDebtKeepsItHigher(t *testing.T) {
 	})
 }
 
+func TestLong_NewsOfMovedMoneyStandsBelowAllThatIsUrgent(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	show := func(facts string) string {
+		return ada.Eval(`async () => {
+			(await import("/wallet/state.js")).update(` + facts + `);
+			return document.body.innerText;
+		}`)
+	}
+	require.Regexp(t, `(?s)will not arrive.*Some money moved`, show(`{ notices: [{ kind: "gave_back" }, { kind: "refused", amount: 100, why: "forked" }] }`))
+	require.Regexp(t, `(?s)this device will stop paying.*Some money moved`, show(`{ notices: [{ kind: "gave_back" }], expires: Date.now() + 60_000 }`))
+}
+
 func TestLong_PartsAreSuggestedOnlyIfAllTheDevicesTogetherCanPay(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
 		c := up(t)

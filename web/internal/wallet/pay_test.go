@@ -146,6 +146,7 @@ func TestABillInPartsIsNotOverpaidAndWhatIsOwedStaysInBothHistories(t *testing.T
 	again := main.scan(whole)
 	again.Amount = 1
 	require.Zero(t, again.Most)
+	require.Equal(t, main.view().Payments[0].ID, again.PaidBy)
 	fixture.WantCode(t, errOf(main.Pay(t.Context(), again)), device.AlreadyPaid)
 }
 

@@ -7,7 +7,7 @@ import { dateAdvice } from "../clock.js";
 import { dayMs, deadline, money } from "../format.js";
 import { t } from "../language.js";
 import { useUpdate } from "../offline.js";
-import { badNews, brand, paymentRow } from "../parts.js";
+import { badNews, brand, isHarmless, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { refresh, state } from "../state.js";
 import { sync } from "../sync.js";
@@ -121,15 +121,17 @@ function warnings() {
   const newlyTied = !isLost() && state.tiedUp.amount > 0 && state.tiedUp.from > state.funds.time;
   const expiring = state.remaining > 0 && daysLeft() < warnDaysBefore;
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
+  const newsCanWait = state.notices.every(isHarmless);
   return [
     isSendingLongLog() && h("p.card.soft", { id: "unsent" }, t.home.unsent(state.unsent)),
-    badNews(),
+    !newsCanWait && badNews(),
     lateOrders(),
     (state.mayHaveExpired || state.clockSlow) && notice("warn", t.problems.clock),
     expiring && notice("warn", t.problems.expiring(daysLeft())),
     owed > 0 && !isLost() && notice("warn", t.problems.owed(money(owed))),
     newlyTied && notice("info", t.problems.tiedUp(money(state.tiedUp.amount)), " ", h("a", { href: "#funds" }, t.funds.link)),
     state.worksOffline === false && notice("warn", t.problems.notKept),
+    newsCanWait && badNews(),
     installNotice(),
     state.updateReady && notice("info", t.news.update, " ", h("button", { onclick: useUpdate }, t.news.updateNow)),
     state.outdated && !state.updateReady && !stoppage() && notice("info", t.news.outdated),

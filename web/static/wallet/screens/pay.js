@@ -50,7 +50,12 @@ function paidAlready(draft) {
   return {
     title: t.pay.title,
     back: "pay",
-    body: [payee(draft), notice("warn", t.problems.alreadyPaid), link("history", ".primary", t.pay.seePayment)],
+    body: [
+      payee(draft),
+      notice("warn", t.problems.alreadyPaid),
+      draft.paidBy && link(`payment/${draft.paidBy}`, ".primary", t.pay.showPayment),
+      link("history", draft.paidBy ? ".plain" : ".primary", t.pay.seePayment),
+    ],
   };
 }
 

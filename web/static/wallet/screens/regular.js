@@ -91,8 +91,19 @@ function details(order) {
     isLate(order) && notice("warn", whyLate(order)),
     summary(order),
     ["needs_review", "bounced", "seems_repeated"].includes(order.why) && form({ label: t.regular.resume, submit: () => change("resumeStanding", { id }).then(syncSoon) }),
-    form({ label: t.regular.stop, style: "", submit: () => change("cancelStanding", { id }).then(() => (go("regular"), syncSoon())) }),
+    h("button.button", { onclick: () => present(confirmStop, order) }, t.regular.stop),
   ];
+}
+
+/** @param {Order} order */
+function confirmStop(order) {
+  const stepBack = () => go(addressOf(order));
+  const submit = () => change("cancelStanding", { id: order.id }).then(() => (go("regular"), syncSoon()));
+  return {
+    title: t.regular.stop,
+    stepBack,
+    body: [notice("warn", t.regular.stopping), summary(order), form({ label: t.regular.stopNow, style: ".danger", submit }), h("button.button", { onclick: stepBack }, t.regular.keep)],
+  };
 }
 
 /**
