@@ -94,7 +94,7 @@ func (m *member) tour(origin, language, tag string, look func(screen string)) {
 	paste(fixture.Must(tom.Pay(bill)).Receipt)
 	m.See(m.word("receive.goodDetail"))
 	look("paid")
-	for _, screen := range []string{"home", "funds", "carry", "history", "takings", "standing", "pay", "payTo", "settings", "signal", "lock", "terms", "invited", "pause", "retire", "addDevice", "install", "bills", "newBill", "regular", "newRegular", "statement", "checkProof"} {
+	for _, screen := range []string{"home", "funds", "carry", "history", "takings", "standing", "pay", "payTo", "settings", "signal", "lock", "terms", "invited", "pause", "retire", "addDevice", "install", "bills", "newBill", "regular", "newRegular", "statement", "checkProof", "parcels", "sendParcel", "openReply", "takeParcel"} {
 		m.Eval(`(screen) => new Promise((drawn) => { onhashchange = () => setTimeout(drawn, 200); location.hash = screen; })`, screen)
 		look(screen)
 	}

@@ -14,7 +14,7 @@ async function file(name) {
 }
 
 /**
- * Starts the wallet as one more tab would, and syncs it unless it is locked. The browser tries again later if this fails.
+ * Starts the wallet as one more tab would, and unless it is locked, syncs it and delivers its parcels. The browser tries again later if this fails.
  * @param {string} profile as in wallet/state.js
  */
 async function syncUnseen(profile) {
@@ -26,8 +26,10 @@ async function syncUnseen(profile) {
     run({ argv: ["wallet", profile, ""], code: file("wallet.wasm"), file, serve, fail }).then(() => fail("stopped"), reject);
   });
   const call = async (/** @type {string} */ method) => JSON.parse(await new Promise((answer) => dispatch(method, "{}", undefined, answer)));
-  if ((await call("view")).result?.phase !== "ready") return;
-  const { refusal } = await call("sync");
+  const view = (await call("view")).result;
+  if (view?.phase !== "ready") return;
+  let { refusal } = await call("sync");
+  if (refusal?.error !== "unavailable" && view.carrying.waiting > 0) ({ refusal } = await call("deliverParcels"));
   const otherTabs = new BroadcastChannel(`tallyline/${profile}`);
   otherTabs.postMessage("changed");
   otherTabs.close();

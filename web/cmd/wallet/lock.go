@@ -59,6 +59,7 @@ func (p *program) open() (err error) {
 	}
 	p.config.Rows, p.config.Upgrading = p.database.Rows(p.vault.Key()), bridge.TellUpgrading
 	p.config.KeepOnly = func(lists ...string) error { return p.database.KeepOnly(append(lists, vaultList)...) }
+	p.config.Drop = p.database.Drop
 	p.config.Erase = func() error { return p.vault.Erase(p.database.Erase) }
 	if p.wallet, err = wallet.Open(p.config); err == nil {
 		_ = p.followSheet() // for a sync that was cut off before it could. A full disk must not keep the wallet shut.
@@ -105,6 +106,11 @@ func (p *program) view(ctx context.Context, _ wallet.None) (v view, err error) {
 func (p *program) sync(ctx context.Context, wish wallet.SyncWish) (wallet.Synced, error) {
 	synced, err := p.wallet.Sync(ctx, wish)
 	return synced, cmp.Or(err, p.followSheet())
+}
+
+func (p *program) openReply(ctx context.Context, reply wallet.Handed) (wallet.Opened, error) {
+	opened, err := p.wallet.OpenReply(ctx, reply)
+	return opened, cmp.Or(err, p.followSheet())
 }
 
 func (p *program) setLock(_ context.Context, s vault.Secret) (wallet.None, error) {

@@ -44,7 +44,13 @@ func Stretch(passphrase string, salt []byte, rounds int) (key [32]byte, err erro
 	return key, err
 }
 
-// KeepOnly deletes every list but these. No tab may be using the others.
+// Drop deletes the lists whose names start with a prefix. No tab may be using them.
+func (d Database) Drop(prefix string) error {
+	_, err := await(d.handle, "drop", prefix)
+	return writeFailure(err)
+}
+
+// KeepOnly deletes every list but these, and those that start with one that ends in a slash. No tab may be using the others.
 func (d Database) KeepOnly(lists ...string) error {
 	var names []any
 	for _, name := range lists {

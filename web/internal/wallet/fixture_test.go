@@ -3,6 +3,8 @@ package wallet
 import (
 	"context"
 	"errors"
+	"maps"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -83,6 +85,10 @@ func (n town) open(lists map[string]*device.Memory) *phone {
 		Rows:   lists[deviceList].Store(),
 		Roster: n.Founding, Transport: p.nodes, Now: n.Now,
 		Erase: func() error { p.erased = true; return nil },
+		Drop: func(prefix string) error {
+			maps.DeleteFunc(lists, func(name string, _ *device.Memory) bool { return strings.HasPrefix(name, prefix) })
+			return nil
+		},
 		Storage: func(name string) device.Storage {
 			if lists[name] == nil {
 				lists[name] = new(device.Memory)

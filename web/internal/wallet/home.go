@@ -25,8 +25,10 @@ func (h home) Store() ordered.Store { return h.config.Rows }
 
 func (h home) Stamp() (int64, error) { return device.StampOf(h.Storage) }
 
-func (h home) OldList(name string) ([][]byte, error) {
-	list := h.config.Storage(name)
+func (h home) OldList(name string) ([][]byte, error) { return h.config.records(name) }
+
+func (c Config) records(name string) ([][]byte, error) {
+	list := c.Storage(name)
 	records, _, err := list.Lock()
 	if err == nil {
 		list.Unlock()
@@ -36,7 +38,7 @@ func (h home) OldList(name string) ([][]byte, error) {
 
 func (h home) DropOldLists() {
 	if h.config.KeepOnly != nil {
-		_ = h.config.KeepOnly(deviceList, notebookList, oldReceiptsList, RecoveryList) // the next start tries again
+		_ = h.config.KeepOnly(deviceList, notebookList, oldReceiptsList, RecoveryList, bagLists) // the next start tries again
 	}
 }
 

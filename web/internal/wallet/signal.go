@@ -84,6 +84,9 @@ func (w *Wallet) Learn(_ context.Context, h Handovers) (bool, error) {
 // Trouble says why the latest job that needs the committee is slow, or has failed. It is empty if nothing is wrong yet.
 func (w *Wallet) Trouble(context.Context, None) (client.Trouble, error) {
 	trouble, _ := w.trouble.Load().(client.Trouble)
+	if trouble == "" && w.deliversFirst.Load() {
+		return delivering, nil
+	}
 	return trouble, nil
 }
 

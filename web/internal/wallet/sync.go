@@ -43,6 +43,8 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 	book, err := w.notebook.Read()
 	if err != nil || book.Retired {
 		return result, err
+	} else if err := w.deliverFirst(ctx); err != nil {
+		return result, err
 	}
 	err = w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
 		if w.syncing.Store(c); book.Joining != nil {

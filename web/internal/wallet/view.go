@@ -58,6 +58,7 @@ type View struct {
 	Names    map[protocol.AccountID]string `json:"names"`
 	Payments []*Payment                    `json:"payments"`
 	Standing []sales.Standing              `json:"standing"`
+	Carrying Carrying                      `json:"carrying"`
 	// Unreadable is why the balance or the payments could not be read, if they could not.
 	Unreadable protocol.Code `json:"unreadable"`
 	// HistoryLacks says that older payments are still to be fetched, with FillHistory.
@@ -106,7 +107,7 @@ func (w *Wallet) View(ctx context.Context, _ None) (View, error) {
 	if summary.Lacks {
 		v.HistoryLacksNews, _ = device.FromTable(w.device, (*sales.Table).LacksNews) // Unreadable tells of a failure
 	}
-	v.Standing = append([]sales.Standing{}, summary.Standing...)
+	v.Standing, v.Carrying = append([]sales.Standing{}, summary.Standing...), w.carrying()
 	return v, nil
 }
 

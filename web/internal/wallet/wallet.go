@@ -44,7 +44,9 @@ type Config struct {
 	Storage func(name string) device.Storage
 	// Rows holds the device's table of sales.
 	Rows ordered.Store
-	// KeepOnly, if set, deletes every list of the wallet's but some.
+	// Drop deletes the lists whose names start with a prefix.
+	Drop func(prefix string) error
+	// KeepOnly, if set, deletes every list of the wallet's but some. A name that ends in a slash keeps all that start with it.
 	KeepOnly  func(lists ...string) error
 	Upgrading func(done float64) // as in device.Config
 	// Erase deletes all of the lists, and the rows.
@@ -71,6 +73,8 @@ type Wallet struct {
 	writing    atomic.Pointer[statementRun]
 	connected  atomic.Bool
 	diary      diary
+
+	deliversFirst, parcelsStuck atomic.Bool // see deliverFirst
 }
 
 // None is the argument of a method that needs none.

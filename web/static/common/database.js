@@ -64,14 +64,19 @@ export async function openDatabase(name, version = 1) {
   return {
     list: (listName, key) => new List(database, listName, key),
     pages: (key) => new Pages(database, key),
-    keepOnly: (...lists) => keepOnly(database, lists),
+    keepOnly: (...kept) => dropLists(database, (list) => !kept.some((name) => (name.endsWith("/") ? list.startsWith(name) : list === name))),
+    drop: (prefix) => dropLists(database, (list) => list.startsWith(prefix)),
     erase: () => result(indexedDB.deleteDatabase(name)),
   };
 }
 
-/** Deletes every other list, which no tab may be using. */
-async function keepOnly(database, kept) {
-  const lists = (await database.read((transaction) => result(transaction.objectStore("heads").getAllKeys()))).filter((list) => !kept.includes(list));
+/**
+ * Deletes some lists, which no tab may be using.
+ * @param {Connection} database
+ * @param {(list: string) => boolean} isUnwanted
+ */
+async function dropLists(database, isUnwanted) {
+  const lists = (await database.read((transaction) => result(transaction.objectStore("heads").getAllKeys()))).filter(isUnwanted);
   if (!lists.length) return;
   await database.write(async () => true, (transaction) => {
     for (const list of lists) {

@@ -9,6 +9,7 @@ import { home } from "./screens/home.js";
 import { install, showDownload } from "./screens/install.js";
 import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
 import { abandon, forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
+import { carried, openReply, parcels, sendParcel, takeParcel } from "./screens/parcels.js";
 import { openBill, pay, payTo, refund } from "./screens/pay.js";
 import { payment, rename } from "./screens/payment.js";
 import { checkProof, prove } from "./screens/proof.js";
@@ -29,6 +30,7 @@ const routes = {
   addDevice, bookkeeper, carry, device, funds, getPaid, history, install, invited: newSheet, language: pickLanguage, lock, pause, pay, payment, payTo,
   refund, rejoin, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings, terms,
   bill: openBill, bills, newBill, sent, regular, newRegular, checkProof, prove, statement,
+  parcels, sendParcel, openReply, takeParcel, carried,
 };
 
 const pick = (screens, name) => (Object.hasOwn(screens, name) ? screens[name] : undefined);

@@ -37,6 +37,17 @@ const refusals = {
   foreignProof: ["foreign_proof"],
   notProvable: ["not_provable"],
 
+  badParcel: ["bad_parcel"],
+  foreignParcel: ["foreign_parcel"],
+  hugeParcel: ["huge_parcel"],
+  tooMuchToPack: ["too_much_to_pack"],
+  isReply: ["is_a_reply"],
+  isParcel: ["is_a_parcel"],
+  notYourReply: ["not_yours"],
+  falseReply: ["false_reply"],
+  bagFull: ["bag_full"],
+  parcelLost: ["parcel_lost"],
+
   notReceipt: ["not_a_receipt", "unreadable_receipt"],
   cheat: ["bad_receipt", "bad_signature", "bad_proof", "receipt_over_grant", "payer_barred", "forked", "bad_tail", "forged", "unknown_device"],
   wrongPayee: ["wrong_payee"],

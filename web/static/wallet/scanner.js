@@ -54,6 +54,24 @@ export function scanner({ prompt, use, signal }) {
   return [viewfinder, problem, fallbacks, pasteForm];
 }
 
+/**
+ * A button that takes files, as `scanner` takes codes. One that is refused holds up no other.
+ * @param {{label: string, mostBytes: number, use: (file: Blob) => Promise<unknown>, multiple?: boolean}} options no more of a file is read than shows that it is too long
+ */
+export function fileChooser({ label, mostBytes, use, multiple = false }) {
+  const problem = h("div.stack.tight", { role: "alert" });
+  /** @param {{target: HTMLInputElement}} event */
+  async function onchange({ target }) {
+    fill(problem);
+    for (const file of target.files) {
+      const refused = (/** @type {{code: string}} */ { code }) => problem.append(notice("bad", multiple && [h("bdi", {}, file.name), ": "], explain(code)));
+      await use(file.slice(0, mostBytes + 1)).catch(refused);
+    }
+    target.value = "";
+  }
+  return [h("label.button", {}, h("input.unseen", { type: "file", multiple, onchange }), icon("list"), label), problem];
+}
+
 function pictureInput({ onProgress, complain, clear, signal }) {
   async function onchange({ target }) {
     clear();

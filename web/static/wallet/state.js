@@ -6,10 +6,15 @@ import { call } from "../common/core.js";
 /** One browser can hold several wallets, as the demo does: /?wallet=NAME. It is escaped, or a # in it could name another wallet's keyring. */
 export const profile = encodeURIComponent(new URLSearchParams(location.search).get("wallet") ?? "main");
 
+/** Where localStorage has the label of the last parcel. */
+export const lastLabel = `label/${profile}`;
+
 export const state = {
   link: "idle", // idle, syncing, offline, slow, connecting, busy, silent or failed
   syncError: undefined,
   synced: { began: -1, short: false }, // the last sync that worked
+  delivering: false, // the parcels that it carries
+  deliveryError: undefined,
   storageAtRisk: false,
   installable: false,
   worksOffline: undefined, // until the service worker has said
@@ -107,6 +112,7 @@ export async function startOver() {
     erasing = false;
     throw error;
   });
+  localStorage.removeItem(lastLabel);
   otherTabs.postMessage("erased");
   restart();
 }

@@ -13,6 +13,7 @@ import { refresh, state } from "../state.js";
 import { sync } from "../sync.js";
 import { elsewhere, isLost, lowest, whyStopped } from "./funds.js";
 import { installNotice } from "./install.js";
+import { parcelsLink } from "./parcels.js";
 import { lateOrders } from "./regular.js";
 
 const warnDaysBefore = 4;
@@ -46,6 +47,7 @@ export function home(_, signal) {
       !isLost() && (state.receiveOnly ? staffPurse() : purse()),
       actions(),
       warnings(),
+      parcelsLink(),
       !state.unreadable && section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
     ],
   };

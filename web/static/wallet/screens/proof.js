@@ -7,7 +7,7 @@ import { facts, link, notice } from "../../common/widgets.js";
 import { fullDate, money, time } from "../format.js";
 import { t } from "../language.js";
 import { codeCard, copyButton, failure, knownName, nameOf, purpose, verdict } from "../parts.js";
-import { scanner } from "../scanner.js";
+import { fileChooser, scanner } from "../scanner.js";
 import { present } from "../shell.js";
 import { state } from "../state.js";
 
@@ -55,21 +55,12 @@ const checkingFrom = () => (state.phase === "ready" ? "history" : "home");
  * @param {AbortSignal} signal
  */
 export function checkProof(_, signal) {
-  const problem = h("div", { role: "alert" });
   /** @param {string} text */
   async function use(text) {
     const proven = await call("checkProof", { text }).catch((error) => Promise.reject({ code: refusals[error.code] ?? error.code }));
     if (!signal.aborted) present(checked, proven);
   }
-  /** @param {{target: HTMLInputElement}} event */
-  async function onchange({ target }) {
-    const [file] = target.files;
-    fill(problem);
-    await file?.slice(0, mostBytes + 1).text().then(use).catch((error) => fill(problem, failure(error)));
-    target.value = "";
-  }
-  const chooser = h("label.button", {}, h("input.unseen", { type: "file", onchange }), icon("list"), t.proof.choose);
-  return { title: t.proof.check, back: checkingFrom(), body: [chooser, problem, scanner({ prompt: t.proof.prompt, use, signal })] };
+  return { title: t.proof.check, back: checkingFrom(), body: [fileChooser({ label: t.proof.choose, mostBytes, use: (file) => file.text().then(use) }), scanner({ prompt: t.proof.prompt, use, signal })] };
 }
 
 /** Elsewhere these codes are about receipts and requests. */

@@ -13,6 +13,7 @@ import { change, state } from "../state.js";
 import { syncBriefly, syncSoon } from "../sync.js";
 import { bookkeeperRow } from "./bookkeeper.js";
 import { carryRow } from "./funds.js";
+import { parcelsRow } from "./parcels.js";
 
 export function settings() {
   const paused = state.funds?.paused;
@@ -20,13 +21,14 @@ export function settings() {
   return {
     title: t.tabs.settings,
     tab: "settings",
-    watch: () => [state.funds, state.worksOffline, state.want, state.online],
+    watch: () => [state.funds, state.worksOffline, state.want, state.online, state.carrying],
     body: [
       section(t.settings.devices, list([...devices, row({ address: "addDevice", badge: icon("plus"), title: t.addDevice.title })])),
       section(t.settings.here, list([
         row({ address: "language", badge: icon("globe"), title: t.settings.language, detail: languages[language] }),
         !state.receiveOnly && carryRow(),
         !state.receiveOnly && row({ address: "signal", badge: icon("pulse"), title: t.signal.title, detail: t.signal[state.online ? "always" : "sometimes"].label }),
+        parcelsRow(),
         row({ address: "terms", badge: icon("shield"), title: t.terms.title, detail: t.terms.what }),
       ])),
       section(t.settings.safety, list([
