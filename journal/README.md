@@ -181,6 +181,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The limits, read again](limits-read-again.md) | What each argument that no fix is possible proves, and what it leaves out. |
 | [What a refund means](what-a-refund-means.md) | Why a refund says whether it is a discount, in place of a guess from clocks. |
 | [Parcels](parcels.md) | How a sync travels with a carrier who cannot read it, and why it asks for its refill three times. |
+| [Parcels in the wallet](parcels-in-the-wallet.md) | Where a carrier keeps them, why it delivers before it syncs, and how long they take to scan. |
 | [Following the manual](the-manual.md) | What a newcomer could not follow, and why the earlier versions of the rules have a page of their own. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
