@@ -140,6 +140,7 @@ func (w *Wallet) DeliverParcels(ctx context.Context, _ None) (_ None, failure er
 		return None{}, failure
 	}
 	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		c.Hurry() // A carrier has signal only for a while, and its own sync may be waiting.
 		for i, d := range c.Deliver(ctx, files) {
 			err := d.Err
 			if why := protocol.CodeOf(err); why != protocol.Unavailable {
@@ -169,6 +170,7 @@ func (w *Wallet) deliverFirst(ctx context.Context) error {
 			return nil
 		}
 		if err := w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+			c.Hurry()
 			_, err := c.Latest(ctx)
 			return err
 		}); err != nil {
