@@ -64,7 +64,7 @@ func (m *member) payWithNoSignal(to protocol.AccountID, amount string) (tags str
 	m.phone.SetOnline(false)
 	m.pay(to, amount, "")
 	return m.Eval(`async () => {
-		await (await import("/wallet/sync.js")).sync().catch(() => {});
+		await (await import("/wallet/sync.js")).sync({ read: true }).catch(() => {}); // a routine one takes a slow failure for a full node, and rests
 		await navigator.serviceWorker.ready;
 		return [...tags].join();
 	}`)
