@@ -21,7 +21,7 @@ We had tried doubling the nodes' time away, from 16 to 32 s. In one run of the w
 Counting against refills needs no mark on a returning device, and lets a wave of refills go first. A device with up to three open receipts is never put off, since its return would cost more than they do.
 
 **The delay is the least of the last eight blocks.** A queue slows every block, and a dead proposer or a liar only some. The old rule compared each block with a usual delay that followed the quickest, and could fall by 20% a block but rise by only 5%. So noise alone shut the window.
-The usual delay was itself unsteady: it began at 116, 147 and 163 ms in three runs of one load. The aim is now never under 200 ms.
+The usual delay was itself unsteady: it began at 116, 147 and 163 ms in three runs of one load. The aim is now never under 230 ms.
 
 **The time away follows the device's own pace.** If a fifth of its receipts have settled in the 10 s of a shortage, the rest should take about 40 s. That replaces twice the shortage, up to 16 s.
 
@@ -52,3 +52,28 @@ These are single runs of a fifth of the burst at its true rate, on an idle machi
 
 The trace showed that commands took about 210 ms with a window of 50 KiB, and 245 ms with one of 900. So the delay is mostly the machine's, and a window that follows it closely only swings.
 The credit and the large block were not measured by themselves. [The federation's second run](the-whole-federation.md) is the first with them.
+
+## The least aim
+
+These are single runs of a fifth of the burst, with the credit, the true times away, cheaper reads and a cheaper lab. The shortage lasts five times as long in the whole burst.
+
+| Commands may take | Wait; informed, p99, ms | Settled, p99, s | Connections | A node's CPU, s |
+|---|---|---|---|---|
+| 200 ms | 505; 635 | 39 | 1.33 | 116 |
+| 240 ms | 621; 787 | 17 | 1.21 | 114 |
+
+The targets of 600 ms and 90 s lie between them, so we chose 230 ms. With 200 ms, three tenths of the burst with the two faults gave a wait of 1,003 ms, a p99 of 65 s and 2.08 connections.
+
+## More patience gained nothing
+
+In a crowd a device shakes hands with about one node more than it needs, so we guessed that patience would save a tenth of a node's time. These are single runs of a tenth of the federation at its true rate, with the two faults and seed 5300303, by [these switches](room-for-returns-patience.patch).
+
+| A copy waits longer by; the next queue after; a node aims at | Wait; informed, p99, s | Connections | A node's CPU, s | The host's wait, s |
+|---|---|---|---|---|
+| 0; 1 s; 0.8 s, at f44bacfd | 8.3; 12.1 | 3.42 | 97 | 15 |
+| The same, with the switches | 14.5; 23.3 | 3.97 | 104 | 129 |
+| 0.8 s; 1 s; 0.8 s | 8.8; 14.4 | 3.00 | 96 | 15 |
+| 0.8 s; 2.5 s; 0.8 s | 9.0; 16.4 | 2.44 | 95 | 37 |
+| 2 s; 4 s; 1.6 s | 12.5; 21.7 | 2.60 | 101 | 58 |
+
+A whole connection fewer saved 2% of the CPU, since most of the extra ones are hung up on before their handshakes. Patience would also give a slow liar more time, so none of it landed.

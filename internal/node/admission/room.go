@@ -38,7 +38,7 @@ const (
 	fewHandIns, returnCredit, mostCredit = 3, 12 << 10, 256 << 10
 
 	// Hand-ins may slow commands to quickEnough, or by allowedDelay, but not beyond slowest and any slack for far nodes or slow disks.
-	quickEnough, allowedDelay, slowest = 200 * time.Millisecond, 50 * time.Millisecond, 600 * time.Millisecond
+	quickEnough, allowedDelay, slowest = 230 * time.Millisecond, 50 * time.Millisecond, 600 * time.Millisecond
 	// The delay is that of the quickest among so many blocks. A queue slows every block, and a dead or lying node only some.
 	blocksHeeded = 8
 	// usualRise is the most that one block adds to the usual delay. Otherwise a brief stall would pass for it, and open the window wide.
