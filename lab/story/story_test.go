@@ -19,6 +19,8 @@ import (
 var (
 	first = flag.Uint64("first", 1, "the first story's seed")
 	seeds = flag.Uint64("seeds", 200, "how many stories to play")
+
+	villages = flag.Uint64("villages", 2, "how many seeds of the village to play")
 	// -tell shows what passing stories do. It is off since that buries a failure. Turn it on
 	// with one seed. Its gain was not measured, and no journal entry discusses it.
 	tell = flag.Bool("tell", false, "print every story")
