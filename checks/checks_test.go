@@ -38,4 +38,5 @@ func TestOverBudgetNeedsThatManyBytes(t *testing.T)             { run(t, "budget
 func TestAHandoverIsPutOffOnlyWithCause(t *testing.T)           { run(t, "put_off") }
 func TestALiarIsExcusedOnlyItsOwnLie(t *testing.T)              { run(t, "charged") }
 func TestANewClockKillsNoProcessThatHasTheOld(t *testing.T)     { run(t, "same_clock") }
+func TestADoctoredVillageIsCaught(t *testing.T)                 { run(t, "village") }
 func TestARuleThatCatchesNoForgeryFails(t *testing.T)           { run(t, "blind") }

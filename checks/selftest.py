@@ -18,6 +18,7 @@ for part in "", ".exceptions", *(".hazmat.primitives." + x for x in ("asymmetric
     sys.modules["cryptography" + part] = MagicMock()
 
 import books
+import carried
 import check
 import clocks
 import committee
@@ -373,6 +374,25 @@ def blind() -> None:
     assert not list(books.wrong_in("move", true))
     assert "balances of the file" in next(books.wrong_in("move", true | {"balances": {"a": -5, "b": 5}}))
     assert "BLIND" in next(books.wrong_in("move", true | {"repeats": []}))
+
+
+def village() -> None:
+    """A stall takes 5 from a cheat, sends a parcel, and pays 2 back. The true record passes, so each rule has caught its forgeries of it."""
+    sale, change = {"from": "c", "to": "s", "amount": 5, "device": 2, "seq": 1}, {"from": "s", "to": "c", "amount": 2, "device": 1, "seq": 1}
+    lines, kinds = [sale | {"confirmed": 1000}, change | {"confirmed": 4000}], ["good", *carried.REFUSALS]
+    opened = {"what": "open", "end": 2, "asked": 1, "expires": 1 + carried.LIFETIME, "file": "reply", "kind": "good"}
+    told = [opened | {"said": {"remaining": 5, "confirmed": 0, "receipts_paid": [sale]}}, {"what": "pay", "end": 3, "amount": 2, "said": {"remaining": 3}},
+            opened | {"end": 5, "said": {"remaining": 3, "confirmed": 1}}, *(opened | {"kind": kind, "said": {"error": "not_yours"}} for kind in carried.BAD_REPLIES)]
+    stall = {"account": "s", "device": 1, "limit": 0, "cheats": False, "told": told, "lines": lines, "view": {"balance": 3, "devices": [{"key": "aa11"}]},
+             "received": [sale | {"progress": "confirmed"}], "last": {"remaining": 3, "saved": 1, "confirmed": 1, "receipts_waiting": 0, "last_seen": {"balance": 3}}}
+    cheat = {"account": "c", "device": 2, "limit": 5, "cheats": True, "lines": list(lines), "view": {"balance": -3, "devices": [{"key": "bb22", "barred": "forked"}]}}
+    fates = [{}, *({"error": min(codes)} for codes in carried.REFUSALS.values())]
+    true = {"devices": [stall, cheat], "payments": [sale | {"ref": "cc33", "taken": {"progress": "saved"}}, change | {"ref": "dd44", "taken": False}],
+            "deliveries": [{"kinds": kinds, "said": {"parcels": fates}, "rough": False}], "files": ["0123"], "sizes": [9, 9, 9], "trips": [True, True],
+            "faults": list(carried.FAULTS), "lies": dict.fromkeys(carried.LIES, 1), "handover": {}}
+    assert not (wrong := list(books.wrong_in("village", true))), wrong
+    told[2]["expires"] -= 2
+    assert "took the expires" in next(books.wrong_in("village", true))
 
 
 globals()[sys.argv[1]]()

@@ -133,20 +133,20 @@ def only_the_cheat_is_barred(r: dict) -> Iterator[str]:
             yield f"account {d['account']} ends as {d['view']}, and its device as {d.get('last')}"
 
 
-@rule("village", *(lambda r, kind=kind: fate_of(r, kind).update(error=None) for kind in REFUSALS), lambda r: fate_of(r, "good").update(error="unavailable"),
+@rule("village", *(lambda r, kind=kind: fate_of(r, kind).pop("error") for kind in REFUSALS), lambda r: fate_of(r, "good").update(error="unavailable"),
       lambda r: r["deliveries"][0].update(said={"error": "malformed"}))
 def a_bad_parcel_is_refused_and_holds_up_no_other(r: dict) -> Iterator[str]:
     yield from (f"a delivery of {d['kinds']} said {d['said']}" for d in r["deliveries"] if (d["said"] or not d["rough"]) and len((d["said"] or {}).get("parcels", ())) != len(d["kinds"]))
     for kind, fate, rough in fates(r):
         needs_nodes = kind in ("good", "altered", "relabelled")
-        if fate.get("error") not in REFUSALS.get(kind, {None}) and not (rough and needs_nodes and fate.get("error") == "unavailable"):
+        if fate.get("error", "") not in REFUSALS.get(kind, {""}) and not (rough and needs_nodes and fate.get("error") == "unavailable"):
             yield f"a parcel that is {kind} got {fate}"
 
 
 @rule("village", lambda r: next(openings(r)).update(said={"error": "bad_proof"}), *(lambda r, kind=kind: next(openings(r, kind)).update(said={"saved": 0}) for kind in BAD_REPLIES))
 def a_reply_opens_only_as_it_was_made_and_no_liar_spoils_one(r: dict) -> Iterator[str]:
     for kind in "good", *BAD_REPLIES:
-        yield from (f"{t['file']}, which is {kind}, gave {t['said']}" for t in openings(r, kind) if t["said"].get("error") not in BAD_REPLIES.get(kind, {None}))
+        yield from (f"{t['file']}, which is {kind}, gave {t['said']}" for t in openings(r, kind) if t["said"].get("error", "") not in BAD_REPLIES.get(kind, {""}))
 
 
 @rule("village", lambda r: r["files"].append(r["payments"][0]["ref"].encode().hex()), lambda r: r["files"].append(stall(r)["view"]["devices"][0]["key"]),

@@ -145,7 +145,7 @@ class Story(business.Story):
             reply["from"].open_reply(reply)
         self.w.links.apart = set()
 
-    def live(self, v: Villager, village: list[Villager], quay: list[dict]) -> None:
+    def pass_time(self, v: Villager, village: list[Villager], quay: list[dict]) -> None:
         roll = v.dice.random()
         if v.inbox and roll < 0.5:
             reply = v.inbox.pop(v.dice.randrange(len(v.inbox)))
@@ -220,7 +220,7 @@ class Story(business.Story):
                 buyer.note("sync", ["sync", "--hand-in", "--timeout", "4s"])
 
         carriers = [lambda dice=random.Random(f"{w.seed} carrier {i}"): self.carry(dice, village, quay) for i in range(2)]
-        with self.weather(), meanwhile(w, trade, *carriers, *(lambda v=v: self.live(v, village, quay) for v in village)):
+        with self.weather(), meanwhile(w, trade, *carriers, *(lambda v=v: self.pass_time(v, village, quay) for v in village)):
             self.until("the first faults", lambda: len(w.record["faults"]) > 5)
             record["handover"] = self.insist(["secret", "change", "--again", *STEWARDS])
             w.deadline = time.time() + PATIENCE

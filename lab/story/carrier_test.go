@@ -232,7 +232,9 @@ func (v *village) open(parcel *parcelled, reply []byte, made time.Time, epoch ui
 	v.demand(err == nil, "no_false_refusal", "device %d cannot open its reply: %v", after.Device, err)
 	v.demand(after.Confirmed >= max(before.Confirmed, parcel.saved), "all_settles", "device %d packed %d entries, and has %d confirmed", after.Device, parcel.saved, after.Confirmed)
 	v.demand(after.height >= before.height, "late_reply", "device %d has gone back from height %d to %d", after.Device, before.height, after.height)
-	v.demand(after.Remaining >= before.Remaining-(after.gaveBack-before.gaveBack), "never_blocked", "a reply took device %d from %d to %d, with no notice", after.Device, before.Remaining, after.Remaining)
+	v.demand(after.Remaining >= before.Remaining-(after.gaveBack-before.gaveBack), "never_blocked",
+		"on %v, the reply of %v to a parcel of %v said %q, and took a device from %+v to %+v", v.date(), made, parcel.packed, x.Synced.Refusal, before, after)
+	v.demand(after.Expires.IsZero() || !after.Expires.Before(before.Expires.Add(-time.Minute)), "late_reply", "a reply has moved the end of device %d's grant from %v to %v", after.Device, before.Expires, after.Expires)
 	v.tally("replies out of order", p.asked.After(parcel.packed))
 	v.tally("newest replies", isNewest)
 	v.tally("newest replies that say stale_request", isNewest && x.Synced.Refusal == protocol.StaleRequest)
@@ -246,7 +248,8 @@ func (v *village) open(parcel *parcelled, reply []byte, made time.Time, epoch ui
 	p.asked, p.returning = parcel.packed, after.gaveBack-before.gaveBack
 	for _, s := range v.sales {
 		if s.till == p && s.kept.Before(parcel.packed) && !s.from.cheats && s.told == "" {
-			v.demand(isLate, "one_trip", "device %d packed the receipt for %s, and it has not settled", after.Device, s)
+			v.demand(isLate, "one_trip", "device %d packed the receipt for %s on %v. The reply of %v, opened on %v, settled %d and left %d of %d",
+				after.Device, s, parcel.packed, made, v.date(), len(x.Paid), after.Waiting, before.Waiting)
 			v.count["receipts left for another trip"]++
 		}
 	}

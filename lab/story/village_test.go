@@ -34,6 +34,7 @@ type season struct {
 	hasty   bool // the carrier's own phone syncs before it delivers
 	visits  bool // each day, a member or two find signal
 	faults  bool
+	all     bool // a member with one phone has it carry all the credit
 }
 
 type village struct {
@@ -135,7 +136,9 @@ func (v *village) settleIn() {
 			p.Device = fixture.Must(device.Create(p.memory, v.config(), device.Identity{Key: key, Account: m.account, Device: added.Device}))
 			m.mobiles, v.mobiles = append(m.mobiles, p), append(v.mobiles, p)
 		}
-		v.members = append(v.members, m)
+		if v.members = append(v.members, m); v.all && len(m.mobiles) == 1 {
+			v.demand(m.mobiles[0].SetWant(protocol.MaxAmount) == nil, "no_false_refusal", "a device takes no settings")
+		}
 	}
 	for _, p := range slices.Concat(v.mobiles, v.mobiles) { // twice, so that two phones have shared their credit out
 		v.sync(p)
@@ -298,6 +301,7 @@ var seasons = []season{
 	{name: "no carrier"},
 	{name: "signal twice a week", signal: true},
 	{name: "a carrier", carrier: true},
+	{name: "a carrier, and all credit carried", carrier: true, all: true},
 	{name: "a carrier who syncs first", carrier: true, hasty: true},
 	{name: "a carrier, and visits to town", carrier: true, visits: true},
 	{name: "a carrier under faults", carrier: true, visits: true, faults: true},
