@@ -94,7 +94,7 @@ func (d *Device) WithdrawFetch() (bool, error) {
 func (d *Device) AdoptCarried(f *protocol.Confirmation, sent Dispatch) (Status, error) {
 	return d.adoptWith(func(recorded uint64) error {
 		s := cmp.Or(f.Result.Standing, new(protocol.Standing))
-		held, heard, now := d.Grant.Request, d.Heard.Time, d.ledgerTime()
+		held, heard, now := d.Grant, d.Heard.Time, d.ledgerTime()
 		asked := *d.request(s.Granted)
 		if asked.Number != s.Granted && 0 < sent.First && sent.First <= s.Granted && s.Granted <= d.LastRequest {
 			// It has forgotten that request, which was made no earlier than the dispatch.
@@ -110,8 +110,12 @@ func (d *Device) AdoptCarried(f *protocol.Confirmation, sent Dispatch) (Status, 
 			}()
 		}
 		err := d.adopt(f, recorded)
-		if d.Grant.Request != held && d.Grant.Request == s.Granted && s.Granted != 0 {
+		if d.Grant.Request != held.Request && d.Grant.Request == s.Granted && s.Granted != 0 {
 			d.timeCarriedGrant(asked, sent.LedgerTime.Add(protocol.Period(asked.At-sent.At)), f)
+			// A request that came after the dispatch also came after that of the grant which it renews, and that may be the later of the two.
+			if s.Granted > sent.Last && held.Request != 0 && held.Watch.shows() < d.Grant.Watch.shows() {
+				d.Grant.Watch = held.Watch
+			}
 		}
 		if d.Heard.Time != heard { // That time is not the present, so the device's estimate must not go back to it.
 			late := min(max(0, protocol.Period(now-f.Outcome.Time)), d.since(sent.At, sent.Up))
