@@ -166,22 +166,16 @@ func (o *opener) takeUpdate() error {
 	return err
 }
 
-// recall fills in receipts that have settled.
+// recall fills in receipts that have settled, however long ago.
 func (o *opener) recall(settled []*receipt) error {
 	if len(settled) == 0 {
 		return nil
 	}
-	all, err := o.device.Receipts()
-	byID := make(map[protocol.SpendID]*device.Received, len(all))
-	for i := range all {
-		byID[all[i].SpendID] = &all[i]
-	}
-	for _, m := range settled {
-		if r := byID[m.SpendID]; r != nil {
-			m.From, m.Entry = r.From, r.Entry
+	return o.device.Edit(func(t *sales.Table) {
+		for _, m := range settled {
+			m.From, m.Entry = t.Credited(m.SpendID)
 		}
-	}
-	return err
+	})
 }
 
 // takeDoubts pursues the receipts that the parcel named, as far as the reply goes.

@@ -170,6 +170,16 @@ func (t *Table) Receipts() (list []Received) {
 	return list
 }
 
+// Credited returns the payer and the entry of a receipt that has been confirmed, or zeros if the table has none with that number.
+func (t *Table) Credited(id protocol.SpendID) (protocol.AccountID, protocol.Entry) {
+	for s := range t.under(spendKey(byNumber, id)...) {
+		if s.Has(Shown) && t.judge(s).Receipt.Progress == Confirmed {
+			return s.From, s.Entry
+		}
+	}
+	return 0, protocol.Entry{}
+}
+
 func byArrival(a, b *Sale) int { return cmp.Compare(a.Number, b.Number) }
 
 // Refusals lists the refused receipts that nobody has noticed yet.
