@@ -49,7 +49,7 @@ def summary(r: dict) -> str:
             f"{len(list(openings(r)))} replies opened, {stale} of them stale; {len(r['faults'])} faults; lies: {dict(r['lies'])}")
 
 
-@rule("village", lambda r: r["faults"].clear(), lambda r: r["lies"].pop("old replies"), lambda r: r.update(handover={"error": "unavailable"}))
+@rule("village", lambda r: r["faults"].clear(), lambda r: r["lies"].clear(), lambda r: r.update(handover={"error": "unavailable"}))
 def every_fault_and_lie_came(r: dict) -> Iterator[str]:
     yield from (f"the run had no {what}" for what in (*FAULTS, *LIES) if what not in r["faults"] and not r["lies"].get(what))
     if "error" in r["handover"]:

@@ -50,9 +50,9 @@ class Depot:
         if not request.endswith(REPLY_STEP):
             self.lies["false words"] += 1
             return struct.pack(">BI", RESULT, 1) + self.dice.choice([b"y", b"y", b"n"])
-        if request[5:] in self.replies:
+        if request[5:] in self.replies or self.replies and self.dice.random() < 0.4:  # This parcel's is the better lie, but it is seldom to be had.
             self.lies["old replies"] += 1
-            return self.replies[request[5:]]
+            return self.replies.get(request[5:]) or self.dice.choice(list(self.replies.values()))
         if (said := self.front.ask_node(request))[:1] != bytes([RESULT]):
             return said
         self.replies[request[5:]] = said

@@ -51,7 +51,7 @@ func (v *village) connect(roster *protocol.Roster, cut func() bool) *client.Clie
 	}}
 	nodes.Fault = []clienttest.Fault{{Answer: falsify, Lenient: true}, {Confirm: forge, Lenient: true}, {Idle: true, Lenient: true}}[luck%3]
 	nodes.Link = func(ctx context.Context, node protocol.Node, message []byte, deliver func()) error {
-		// As in link.carry, this orders the calls that are made together.
+		// As in link.carry, this orders the calls that are made together. A parcel is random only after its label.
 		jitter := crc32.ChecksumIEEE(slices.Concat(node.Key[:], message[:min(len(message), 24)])) % 1e6
 		delay, cancel := context.WithTimeout(ctx, 10*time.Millisecond+time.Duration(jitter))
 		defer cancel()
@@ -162,7 +162,7 @@ func (v *village) planTrip(today time.Duration) {
 
 func (v *village) pack(p *mobile) *parcelled {
 	before := fixture.Must(p.Status())
-	raw := fixture.Must(client.Pack(p.Device, fmt.Sprint("phone ", before.Device)))
+	raw := fixture.Must(client.Pack(p.Device, fmt.Sprintf("phone %5d", before.Device)))
 	v.demand(fixture.Must(p.Status()).Remaining == before.Remaining, "never_blocked", "packing has changed what device %d can pay", before.Device)
 	v.count["parcel bytes"] += len(raw)
 	v.count["largest parcel"] = max(v.count["largest parcel"], len(raw))
