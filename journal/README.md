@@ -181,6 +181,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The limits, read again](limits-read-again.md) | What each argument that no fix is possible proves, and what it leaves out. |
 | [What a refund means](what-a-refund-means.md) | Why a refund says whether it is a discount, in place of a guess from clocks. |
 | [Parcels](parcels.md) | How a sync travels with a carrier who cannot read it, and why it asks for its refill three times. |
+| [A village with a carrier](a-village-with-a-carrier.md) | How many payments are refused in 60 days on parcels alone, and the two bugs that late parcels showed. |
 | [Following the manual](the-manual.md) | What a newcomer could not follow, and why the earlier versions of the rules have a page of their own. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
