@@ -117,12 +117,11 @@ func (c *Cosigners) hearBatch(from peer.ID, message []byte) bool {
 	if !slices.ContainsFunc(waiters, func(w chan<- cosignature) bool { return w != nil }) {
 		return true
 	}
-	// A path passes over a hash of zeros, so it would not lead to the root, and the caller would take this node for a liar.
 	tree := protocol.NewTree(leaves)
-	good := !slices.Contains(leaves, protocol.Hash{}) && protocol.BatchMessage(tree.Root()).SignedBy(protocol.PublicKey(from), protocol.Signature(signature))
+	good := protocol.BatchMessage(tree.Root()).SignedBy(protocol.PublicKey(from), protocol.Signature(signature))
 	for i, waiter := range waiters {
 		if waiter != nil && good {
-			waiter <- cosignature{from, signature, leaves[i], new(tree.Path(i))}
+			waiter <- cosignature{from, signature, tree.Root(), new(tree.Path(i))}
 		} else if waiter != nil {
 			waiter <- cosignature{from: from}
 		}

@@ -79,6 +79,41 @@ func TestNoVoteComesOfASpoiltBatch(t *testing.T) {
 	}
 }
 
+// Two liars sign the true answer, but in a batch, whether or not the query allows that. They are quick, and so are asked first.
+func TestLiarsWhoSignEveryAnswerInABatchCannotSpoilAnHonestNodesAnswer(t *testing.T) {
+	roster := fixture.New("batches", 7).Roster
+	committee, addresses := roster.Committee(), map[peer.ID]string{}
+	var services []*Service
+	for i := range committee.Nodes {
+		key := fixture.NodeKey(0, i)
+		mesh := fixture.Must(peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0"}))
+		t.Cleanup(mesh.Close)
+		s := &Service{Ledger: roster.Ledger, Home: &home.Home{Key: key}, Mesh: mesh, Cosigners: NewCosigners()}
+		services, addresses[mesh.Self()] = append(services, s), mesh.Address()
+		mesh.Handle(TopicCosigned, s.Cosigners.hear)
+		mesh.Handle(TopicCosign, eachRequest(func(from peer.ID, request []byte) {
+			if q, err := protocol.DecodeQuery(s.Ledger, request[min(16, len(request)):]); err == nil {
+				answers := []unsigned{{binary.BigEndian.Uint64(request), roster.AnswerMessage(q, nil), true}}
+				if i == 1 || i == 2 {
+					answers = append(answers, unsigned{salted: true})
+				}
+				mesh.Send(from, TopicCosigned, signAll(key, answers)[0])
+			}
+		}))
+	}
+	for _, s := range services {
+		s.Mesh.SetPeers(addresses)
+	}
+	for _, q := range []*protocol.Query{{Kind: protocol.QueryUpdate, Salt: [16]byte{1}}, {Kind: protocol.QueryUpdate}, {Kind: protocol.QueryStatement}, {Kind: protocol.QueryName}} {
+		for i, s := range services {
+			services[0].Cosigners.usual[s.Mesh.Self()] = expectation{time.Duration(i/3) * time.Second, time.Now()}
+		}
+		votes := fixture.Must(services[0].gatherVotes(t.Context(), committee, ledger.Holder{}, q, finding{message: roster.AnswerMessage(q, nil)}))
+		_, err := roster.VerifyAnswer(q, (&protocol.Answer{Votes: votes}).Encode())
+		require.NoError(t, err, "%s, salted: %v", q.Kind, q.IsSalted())
+	}
+}
+
 func TestABatchThatNamesARequestTwiceIsOneReply(t *testing.T) {
 	c := NewCosigners()
 	answers, replies := waitingFor(c, 1)

@@ -79,13 +79,14 @@ type cosignature struct {
 	from      peer.ID
 	signature []byte
 	// Of a batch, whose signature has been checked:
-	leaf protocol.Hash
+	root protocol.Hash
 	path *protocol.Path
 }
 
+// signs follows a path just as the caller will, who would take this node for a liar if a vote did not verify.
 func (r cosignature) signs(message protocol.AnswerMessage) bool {
 	if r.path != nil {
-		return r.leaf == message.Leaf()
+		return r.path.Root(message.Leaf()) == r.root
 	}
 	return len(r.signature) == len(protocol.Signature{}) && message.SignedBy(protocol.PublicKey(r.from), protocol.Signature(r.signature))
 }
@@ -209,6 +210,7 @@ type gathering struct {
 	mesh      *peer.Mesh
 	cosigners *Cosigners
 	request   []byte
+	salted    bool // the caller takes votes from batches
 	packable  bool // every peer can read several requests in one message
 	expected  map[peer.ID]time.Duration
 	lookUp    time.Duration         // what this node's own took
@@ -274,7 +276,7 @@ func (c *gathering) end() {
 func (c *gathering) judge(r cosignature, message protocol.AnswerMessage) bool {
 	defer delete(c.asked, r.from)
 	took := max(time.Since(c.asked[r.from])-c.lookUp, 0)
-	good := r.signs(message)
+	good := (r.path == nil || c.salted) && r.signs(message)
 	if !good {
 		took += cosignSlack // Only a small penalty: a member can make honest peers refuse, and they must not then look dead
 	}
@@ -297,7 +299,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	c := &gathering{
-		ctx: ctx, reader: []any{q.Key, reader}, mesh: s.Mesh, cosigners: s.Cosigners, packable: committee.Rules >= 4,
+		ctx: ctx, reader: []any{q.Key, reader}, mesh: s.Mesh, cosigners: s.Cosigners, salted: q.IsSalted(), packable: committee.Rules >= 4,
 		lookUp: found.took, unasked: others(committee, self), asked: map[peer.ID]time.Time{},
 	}
 	number, expected, replies := s.Cosigners.open(c.unasked)
