@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -45,4 +46,36 @@ func TestEveryAnswerOfACrowdVerifiesAndOnlySaltedOnesComeFromBatches(t *testing.
 		crowd.Wait()
 		return batched.Load() >= 40
 	})
+}
+
+// A batch's signature leaves with any of its answers, so it would give away that of a guess. And if only guesses had no path, that would show a stranger which spends are old.
+func TestLong_ANodeThatMayGuessSignsEachOfItsAnswersAlone(t *testing.T) {
+	c := startCommittee(t, 4, map[int]string{0: eager, 1: eager, 2: eager, 3: eager})
+	payer, shop, stranger := c.enrol(), c.enrol(), c.enrol()
+	oldSale, _ := c.sell(payer, shop)
+	c.trade()
+	c.awaitHeight("more blocks than a node just fetches", 2*catchup.NewsEvery+1, func() uint64 { return c.health(0).Certified })
+	c.awaitSyncs(2 * checkpointWork)
+	c.empty(0)
+	c.update(0, stranger, protocol.Query{Spends: oldSale})
+	height := c.health(0).Certified
+	var answered atomic.Int32
+	c.await("answers to a crowd", func() bool {
+		var crowd sync.WaitGroup
+		for i := range 16 {
+			q := protocol.Query{Kind: protocol.QueryUpdate, Account: stranger.Account, Height: height, Spends: oldSale[:i%2]}
+			rand.Read(q.Salt[:])
+			query := c.query(0, stranger.Key, q)
+			crowd.Go(func() {
+				if raw, err := c.transport.Read(c.ctx, c.Roster.Committee().Nodes[0], query); err == nil {
+					own := fixture.Must(protocol.DecodeAnswer(raw)).Votes[0]
+					assert.Equal(t, protocol.Vote{Signature: own.Signature}, own)
+					answered.Add(1)
+				}
+			})
+		}
+		crowd.Wait()
+		return answered.Load() >= 60
+	})
+	assert.False(t, c.servesSyncs(0), "it no longer had to guess")
 }
