@@ -27,7 +27,7 @@ var notRules = strings.Fields(`
 	ledger.warmBatch ledger.maxScan ledger.maxPageRows ledger.Changes ledger.Bars ledger.Repeats ledger.Retries
 	ledger.linksPerChunk ledger.namesTogether ledger.ringChunk ledger.shelfPages ledger.shelfSize ledger.undatedSlot ledger.walkStep protocol.dayLength
 	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent protocol.groupMarks protocol.familiarAfter protocol.maxFamiliar
-	protocol.MaxPage protocol.MaxAnswerBytes protocol.MaxUpdateSpends protocol.MaxHandIns protocol.LongestUnsignedTail`)
+	protocol.MaxPage protocol.MaxAnswerBytes protocol.MaxUpdateSpends protocol.MaxHandIns protocol.LongestUnsignedTail protocol.MaxBatchedAnswers protocol.marksEvery`)
 
 // tables are the variables that are rules too. Of a row with several columns, only the first is.
 var tables = []string{"ledger.firstDemand", "ledger.offences", "protocol.verdicts"}
