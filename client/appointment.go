@@ -19,7 +19,8 @@ const (
 	// device's refill, and awayPerWait times what that refill took beyond the needs of the line.
 	awayPerCommand, awayPerWait = 100 * time.Millisecond, 10
 	// Until an honest node is known to be among those that had no room, the device is back within liarsHold of its first visit.
-	liarsHold = 85 * time.Second
+	// After the first denial it is back within firstHold, since a second liar can draw the next visit out for 53 s.
+	liarsHold, firstHold = 85 * time.Second, 55 * time.Second
 )
 
 // An Appointment is a device's plan to come back for its receipts. Give it to Await, and then to the next Exchange. Any client will do for either.
@@ -29,6 +30,7 @@ type Appointment struct {
 	first   time.Time     // when the first of them began
 	crowd   time.Duration // what the signs of a crowd add to the time away
 	deniers []protocol.Node
+	avoided []protocol.PublicKey // the other nodes that may be liars, since they were slow or kept the device for long
 
 	node   protocol.Node
 	newest protocol.Certificate
@@ -52,7 +54,11 @@ func (c *Client) appoint(x *exchange, began time.Time) (*Appointment, time.Durat
 		}
 		longest := min(firstLongestAway<<min(a.putOffs, 2)+a.crowd, LongestRushWait)
 		if !x.isShortOfRoom() {
-			longest = min(longest, max(liarsHold-time.Since(a.first), 2*leastAway))
+			hold := liarsHold
+			if a.avoided = c.avoidedSince(began); len(a.deniers) == 1 {
+				hold = firstHold
+			}
+			longest = min(longest, max(hold-time.Since(a.first), 2*leastAway))
 		}
 		if a.putOffs++; x.room.ComeBack > longest {
 			wait = c.between(longest*3/4, longest)
@@ -74,11 +80,15 @@ func (c *Client) leave(a *Appointment) {
 
 // resume gives the client what the last one knew. So a device that was put off asks a node that has yet to do that.
 func (c *Client) resume(a *Appointment) {
-	for _, node := range a.deniers {
-		c.shun(node)
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	until := time.Now().Add(liarsHold) // One liar can draw the visit out for longer than a node is usually shunned.
+	for _, node := range a.deniers {
+		c.shunned[node.Key] = until
+	}
+	for _, key := range a.avoided {
+		c.shunned[key] = until
+	}
 	if c.served = a.node; follows(a.newest.Outcome, c.newest.Outcome) {
 		c.newest, c.seen = a.newest, a.seen
 	}

@@ -250,3 +250,48 @@ func TestTwoLiarsWhoPassARefillOffAsOneOfACrowdHoldAShopUpFor110SecondsAtMost(t 
 		}
 	}
 }
+
+// A shop that a timer has brought back is patient, so one liar can keep it until the other is no longer shunned.
+func TestTwoLiarsCannotPassAShopBetweenThem(t *testing.T) {
+	const endless = 1000
+	drops := liesAboutRoom["takes all and drops it"]
+	slowly := func(delay time.Duration, rounds int, then lie) lie {
+		return func(r request) manner {
+			m := manner{room: &Room{Take: 4}}
+			if !r.isSync {
+				if rounds--; rounds < 0 {
+					m = then(r)
+				}
+			}
+			m.delay = delay
+			return m
+		}
+	}
+	for name, c := range map[string]struct {
+		why           Reason
+		first, second lie
+	}{
+		"one denies, and the other outlasts its shunning": {Routine, always(full), slowly(7900*ms, endless, nil)},
+		"the other denies in the same visit":              {Returning, slowly(7900*ms, 5, drops), slowly(7900*ms, 2, always(full))},
+		"each is slow to deny":                            {Returning, slowly(7900*ms, 2, always(full)), slowly(7900*ms, 3, always(full))},
+		"the other drops what it takes":                   {Returning, slowly(7900*ms, 2, always(full)), slowly(7900*ms, 1, drops)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simulate(t, func(t *testing.T, n *network) {
+				o := newOutage(n, false).sellTo(118)
+				n.rush()
+				n.set(roomy, all...)
+				n.crowd(300)
+				o.meets(c.first, c.second)
+				o.luck = func(n int64) int64 { return n - 1 } // so that each wait is the longest, and the liars are asked first
+				began := time.Now()
+				for r := fixture.Must(o.client().Exchange(t.Context(), o.shop.Device, Plan{Why: c.why})); r.Appointment != nil; r = o.visit(r.Appointment) {
+					o.shop.pay(o.gone, 1)
+				}
+				require.Empty(t, fixture.Must(o.shop.Unsettled()))
+				require.Less(t, time.Since(began), promisedDelay)
+			})
+		})
+	}
+}

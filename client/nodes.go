@@ -16,6 +16,18 @@ func (c *Client) shun(node protocol.Node) {
 	c.shunned[node.Key] = time.Now().Add(shunFor)
 }
 
+// avoidedSince lists the nodes that have been asked last at any time since then.
+func (c *Client) avoidedSince(then time.Time) (keys []protocol.PublicKey) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, node := range c.roster.Committee().Nodes {
+		if c.shunned[node.Key].After(then) || c.left[node.Key].After(then) {
+			keys = append(keys, node.Key)
+		}
+	}
+	return keys
+}
+
 // A stay is how long one node has taken over a client's hand-ins.
 type stay struct {
 	node  protocol.PublicKey
