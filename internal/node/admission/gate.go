@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -89,6 +90,7 @@ type Gate struct {
 
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
+	askers  *throttle.Limiter[protocol.AccountID] // for room
 	parcels *throttle.Limiter[protocol.ShortHash]
 	// lookUps comes before Queue, for all queries.
 	lookUps   *throttle.Queue
@@ -110,6 +112,7 @@ func NewGate() *Gate {
 		Unsigned: semaphore.NewWeighted(maxUnsigned),
 		senders:  throttle.NewLimiter[sender](runAhead),
 		readers:  throttle.NewLimiter[ledger.Holder](runAhead),
+		askers:   throttle.NewLimiter[protocol.AccountID](runAhead),
 		parcels:  throttle.NewLimiter[protocol.ShortHash](runAhead),
 		stewards: throttle.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
 		recalls:  throttle.NewQueue(1),
@@ -137,6 +140,16 @@ func awaitPace(ctx context.Context, from sender) (waited bool, err error) {
 		return false, cmp.Or[error](ctx.Err(), ErrBusy)
 	}
 	return time.Since(began) > staleAfter, nil
+}
+
+// Offer tells a device how many to hand in now, or else when to come back. It has asked about some receipts, of which some are open.
+// If some of its hand-ins have just been passed over, there is no room.
+//
+// Asking costs a member almost nothing, so what the room promises it or earns by it counts only as far as the bytes that it may send.
+func (g *Gate) Offer(asker protocol.AccountID, asked, open, passedOver int) client.Room {
+	return g.Room.offer(asked, open, passedOver, func(weight float64) bool {
+		return g.askers.Take(asker, time.Duration(weight)*commandByteCost, time.Now()) == 0
+	})
 }
 
 // LookUp runs work, which answers a query signed by key, in the turn of its groups. Stewards read whole books, so they

@@ -91,9 +91,8 @@ func (r *Room) left() float64 {
 	return max(r.window*min(2*(1-r.backlog()), 1), leastWindow)
 }
 
-// Offer tells a device how many to hand in now, or else when to come back. It has asked about some receipts, of which some are open.
-// If some of its hand-ins have just been passed over, there is no room.
-func (r *Room) Offer(asked, open, passedOver int) client.Room {
+// offer is Gate.Offer. It promises or earns a weight only if that counts.
+func (r *Room) offer(asked, open, passedOver int, counts func(weight float64) bool) client.Room {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	passed := r.tick()
@@ -101,19 +100,23 @@ func (r *Room) Offer(asked, open, passedOver int) client.Room {
 	// Promises alone never use the room up, or a member could keep others out by asking for room and bringing nothing.
 	free := askedFor*window + r.credit - min(r.held, window) - r.waiting - min(r.promised, window+r.credit)
 	take := min(int(free/r.mean), open, protocol.MaxHandIns)
-	if passedOver == 0 && open <= fewHandIns && r.held < mostWindow {
+	few := passedOver == 0 && open <= fewHandIns && r.held < mostWindow
+	if few {
 		take = open
-		r.earn(float64(open) * r.mean)
 	}
 	if passedOver > 0 || take < min(open, leastTake, max(int(window/2/r.mean), 1)) {
 		if r.pressed = true; r.refills > 0 {
 			r.refills--
-		} else {
+		} else if counts(returnCredit) {
 			r.earn(returnCredit)
 		}
 		return client.Room{PassedOver: passedOver, ComeBack: r.putOff(passed, float64(open)/float64(asked-open+1))}
 	}
-	r.promised += min(float64(take)*r.mean, mostPromised)
+	if weight := min(float64(take)*r.mean, mostPromised); counts(weight) {
+		if r.promised += weight; few {
+			r.earn(weight)
+		}
+	}
 	r.shortage = time.Duration(float64(r.shortage) * fade(passed, shortageFades))
 	return client.Room{Take: take}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -17,6 +18,11 @@ var fullTail = &protocol.Verified{Raw: make([]byte, 6<<10)}
 
 func roomAt(backlog float64) *Room {
 	return newRoom(func() float64 { return backlog }, func() time.Duration { return 0 })
+}
+
+// Offer is to a member who has not asked before.
+func (r *Room) Offer(asked, open, passedOver int) client.Room {
+	return r.offer(asked, open, passedOver, func(float64) bool { return true })
 }
 
 // fill enters hand-ins until one is turned away, and returns the others' ways out.
@@ -232,4 +238,43 @@ func TestADeviceComesBackSoonerIfMostOfItsReceiptsHaveSettled(t *testing.T) {
 		require.Greater(t, r.Offer(500, 250, 1).ComeBack, 25*time.Second)
 		require.Less(t, r.Offer(500, 50, 1).ComeBack, 5*time.Second)
 	})
+}
+
+// A member may ask 50 queries a second, about receipts that it has made up.
+func TestOneMemberThatOnlyAsksNeitherKeepsAShopOutNorOpensTheWindow(t *testing.T) {
+	// play returns how many hand-ins a shop gets in, in 20 s, at a node that refills have filled. A hand-in always waits for a block.
+	play := func(membersReceipts int) (in int) {
+		synctest.Test(t, func(t *testing.T) {
+			g := NewGate()
+			g.Room = roomAt(50)
+			fixture.Must(g.Room.enter(t.Context(), fullTail))
+			for tick := range 1000 {
+				if time.Sleep(readCost); membersReceipts > 0 {
+					g.Offer(1, membersReceipts, membersReceipts, 0)
+				}
+				if tick%25 != 24 {
+					continue
+				}
+				var leave []func()
+				gone, cancel := context.WithCancel(t.Context())
+				cancel()
+				for range g.Offer(protocol.AccountID(tick), 500, 500, 0).Take {
+					if out, err := g.Room.enter(gone, fullTail); err == nil {
+						leave = append(leave, out)
+					}
+				}
+				for _, out := range leave {
+					in++
+					out()
+				}
+			}
+		})
+		return in
+	}
+	alone := play(0)
+	for _, receipts := range []int{1, fewHandIns, 500} {
+		// Its own allowance would pay for about as many hand-ins again.
+		in := play(receipts)
+		require.True(t, alone/2 < in && in < 3*alone, "%d hand-ins in place of %d, when it asks about %d", in, alone, receipts)
+	}
 }
