@@ -107,6 +107,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Waiting less for liars](known-liars.md) | Catch a flood before it is in a block, wait for nothing from a known liar, and answer a sync's copy from memory. |
 | [A node's CPU](a-nodes-cpu.md) | Serve calls without `http.Server`, keep tables for the nodes' keys, and write the index in the order of memory. Browsers keep the hybrid key exchange. |
 | [Cheaper reads](cheaper-reads.md) | A busy node signs, checks and asks for signatures in batches, and writes an account without reflection. Three nodes still look each read up. |
+| [A review of cheaper reads](review-of-cheaper-reads.md) | How a liar could spoil honest answers with a batch, and what else was tried and held. |
 | [A cheaper core](a-cheaper-core.md) | Cut segments from marks, and batch the signatures of sealed hand-ins. Checking eight signatures at once halves their cost, and is kept as a patch. |
 | [The size of the node](binary-size.md) | One build tag and stripping take it from 80 MB to 46. The unused network stack is only 4 of them, and stays. |
 | [A release that anyone can rebuild](release.md) | A Go program writes the archives, and no tag, path or date gets into them. |
