@@ -84,27 +84,14 @@ func (c *Client) carry(ctx context.Context, load []*carried, patience time.Durat
 		}
 		_ = group.Wait() // none fails
 	}
-	each(parallelParcels, func(ctx context.Context, p *carried) error {
-		_, err := c.takeStep(ctx, p, protocol.StepLog)
-		return err
-	})
-	each(parallelParcels, func(ctx context.Context, p *carried) (err error) {
-		p.handedIn, err = c.takeStep(ctx, p, protocol.StepTry)
-		return err
-	})
-	each(1, func(ctx context.Context, p *carried) (err error) {
-		if !p.handedIn {
-			_, err = c.takeStep(ctx, p, protocol.StepHandIn)
-		}
-		return err
-	})
+	each(parallelParcels, func(ctx context.Context, p *carried) error { return c.takeStep(ctx, p, protocol.StepLog) })
+	each(1, func(ctx context.Context, p *carried) error { return c.takeStep(ctx, p, protocol.StepHandIn) })
 	each(parallelParcels, c.fetchReply)
 }
 
 type carried struct {
 	*Delivered
 	envelope *protocol.Envelope
-	handedIn bool
 	slow     bool
 }
 
@@ -122,16 +109,16 @@ func (c *Client) put(ctx context.Context, node protocol.Node, delivery []byte) (
 func (c *Client) wordOf(ctx context.Context, node protocol.Node, step protocol.Step, delivery []byte) (done bool, digest string, _ error) {
 	said, err := c.put(ctx, node, delivery)
 	word := string(said)
-	if err == nil && word != protocol.StepDone && (word != protocol.StepNotDone || step != protocol.StepTry && step != protocol.StepCheck) {
+	if err == nil && word != protocol.StepDone && (word != protocol.StepNotDone || step != protocol.StepCheck) {
 		err = errLie
 	}
 	return word == protocol.StepDone, word, err
 }
 
-// takeStep returns once f+1 nodes agree on what came of a step.
-func (c *Client) takeStep(ctx context.Context, p *carried, step protocol.Step) (done bool, _ error) {
+// takeStep returns once f+1 nodes say that they have taken a step.
+func (c *Client) takeStep(ctx context.Context, p *carried, step protocol.Step) error {
 	delivery := p.envelope.Delivery(c.Roster().Ledger, step, nil)
-	done, err := ask(ctx, c, question[bool]{size: len(delivery), work: readAllowance, call: func(ctx context.Context, node protocol.Node) (bool, string, error) {
+	_, err := ask(ctx, c, question[bool]{size: len(delivery), work: readAllowance, call: func(ctx context.Context, node protocol.Node) (bool, string, error) {
 		return c.wordOf(ctx, node, step, delivery)
 	}})
 	if err == nil {
@@ -139,7 +126,7 @@ func (c *Client) takeStep(ctx context.Context, p *carried, step protocol.Step) (
 	} else if code := protocol.CodeOf(err); code == protocol.Malformed || code == protocol.TooLarge { // The parcel itself has been read already.
 		err = protocol.Errorf(protocol.Unavailable, "the committee's nodes do not take parcels yet; keep this one, and ask the stewards to have them updated")
 	}
-	return done, err
+	return err
 }
 
 // fetchReply gets a reply that f+1 nodes vouch for.

@@ -96,10 +96,13 @@ func (d *Device) AdoptCarried(f *protocol.Confirmation, sent Dispatch) (Status, 
 		s := cmp.Or(f.Result.Standing, new(protocol.Standing))
 		held, heard, now := d.Grant.Request, d.Heard.Time, d.ledgerTime()
 		asked := *d.request(s.Granted)
-		if asked.Number != s.Granted && 0 < sent.First && sent.First <= s.Granted && s.Granted <= d.LastRequest {
-			// It has forgotten that request, which was made no earlier than the dispatch.
+		if carried := sent.First <= s.Granted && s.Granted <= sent.Last; 0 < s.Granted && s.Granted <= d.LastRequest && (carried || asked.Number != s.Granted) {
 			slot, other := d.request(s.Granted), asked
-			asked = request{Number: s.Granted, At: sent.At, Up: sent.Up}
+			var later protocol.Period
+			if !carried { // It has forgotten that request, which may be weeks from the dispatch. The ledger's dates say how far.
+				later = min(protocol.Period(s.Expires.Add(-s.Lifetime)-max(sent.LedgerTime, sent.Date())), d.since(sent.At, sent.Up))
+			}
+			asked = request{Number: s.Granted, At: sent.At.Add(later), Up: Uptime{sent.Up.Boot, sent.Up.Since + later}}
 			*slot = asked
 			defer func() {
 				if other.Number <= s.Request {

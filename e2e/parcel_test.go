@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 )
@@ -82,4 +85,22 @@ func TestBadParcelsHoldUpNoOtherAndNoOtherFileIsReplaced(t *testing.T) {
 	w.refused("too_large", "parcel open --device boat huge")
 	w.refused("usage", "parcel deliver CHARTER --out out")
 	w.refused("usage", "parcel pack --device boat")
+}
+
+func TestAPipeAmongTheParcelsHoldsUpNoOtherAndNamesStayText(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("punt", "100", "pole", "rope")
+	const name = "\x1b[2J"
+	w.do("parcel pack --device pole --out %s", name)
+	w.do("parcel pack --device rope --out other/%s", name)
+	w.check(syscall.Mkfifo(w.path("pipe"), 0o600))
+
+	var printed strings.Builder
+	deliver := w.command(fmt.Sprintf("parcel deliver CHARTER --out out missing%s pipe %[1]s other/%[1]s", name))
+	deliver.Stdout, deliver.Stderr = &printed, &printed
+	w.check(deliver.Start())
+	defer time.AfterFunc(patience, func() { _ = deliver.Process.Kill() }).Stop()
+	w.equal("whether it failed", deliver.Wait() != nil, true)
+	w.says(printed.String(), `"pipe" was not delivered`, "Delivered 1 parcel.")
+	w.equal("whether a name reached the terminal as it was", strings.Contains(printed.String(), name), false)
 }

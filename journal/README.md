@@ -185,6 +185,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Weakened promises](weakened-promises.md) | Where the documents of release 2.0.0 had a caveat in place of a fix. |
 | [The limits, read again](limits-read-again.md) | What each argument that no fix is possible proves, and what it leaves out. |
 | [What a refund means](what-a-refund-means.md) | Why a refund says whether it is a discount, in place of a guess from clocks. |
+| [Review of parcels](review-of-parcels.md) | What was tried against parcels, what broke, and what held. |
 | [Parcels](parcels.md) | How a sync travels with a carrier who cannot read it, and why it asks for its refill three times. |
 | [Following the manual](the-manual.md) | What a newcomer could not follow, and why the earlier versions of the rules have a page of their own. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |

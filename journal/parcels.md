@@ -29,7 +29,7 @@ The device can tell a false reply, but only days later. These were weighed on pa
 | Have f+1 nodes sign the sealed bytes | Sealing would have to be deterministic, and peers would need a new message. Each node's certificate has other votes. |
 | Have f+1 nodes open the reply and check it as the device will | Three small calls. Chosen. |
 
-The steps before the reply go to f+1 nodes too, since a liar can say that it has handed in what it has not. A delivery so takes 10 calls for a parcel with seven nodes, or 13 if the ledger lacks its receipts.
+The steps before the reply go to f+1 nodes too, since a liar can say that it has handed in what it has not. A delivery so takes 10 calls for a parcel with seven nodes.
 
 ### Three requests
 
@@ -41,7 +41,7 @@ The first plan had three phases: all logs and hand-ins, then all refills, then a
 | Have nodes tell the carrier which parcel must wait for which | The carrier could then find out who has paid whom. |
 | Deliver in the order of packing, with several requests | Chosen. |
 
-Only a parcel that was packed later can have a later payment, so the order of packing has no cycle. Each request gains something by itself. The first goes with the log, before any hand-in, so the grant is renewed even if clocks misorder the parcels. The second follows the parcel's own hand-ins, so a stall that paid after packing still gets its takings. The third follows everybody's, and its confirmation is the one in the reply. They share their entries, so each extra one takes about 100 bytes. Only parcels whose receipts the ledger lacks go one at a time.
+Only a parcel that was packed later can have a later payment, so the order of packing has no cycle. Each request gains something by itself. The first goes with the log, before any hand-in, so the grant is renewed even if clocks misorder the parcels. The second follows the parcel's own hand-ins, so a stall that paid after packing still gets its takings. The third follows everybody's, and its confirmation is the one in the reply. They share their entries, so each extra one takes about 100 bytes. At first only parcels whose receipts the ledger lacked went one at a time, but the step that told them apart [showed who had paid whom](bugs/3751-a-step-showed-who-had-paid-whom.md).
 
 A liar that saw the third request early could submit it at once, and the others would be stale. So a parcel has four sealed sections, and the carrier shows each only when it is due. A liar can still run a step's hand-ins out of order, which at worst leaves a stall that paid after packing with its first request.
 

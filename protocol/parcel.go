@@ -302,7 +302,6 @@ type Step uint8
 
 const (
 	StepLog    Step = iota + 1 // confirm the log, with the first request
-	StepTry                    // as StepHandIn, but only if the ledger lacks none of the hand-ins
 	StepHandIn                 // confirm the hand-ins, and then the second request
 	StepReply                  // confirm the third request, answer the questions, and return the sealed reply
 	StepCheck                  // say whether another node's reply is whole, recent and true
@@ -311,7 +310,7 @@ const (
 // What a node says to any step but StepReply, in one byte.
 const (
 	StepDone    = "y"
-	StepNotDone = "n" // StepTry has done nothing, or StepCheck has found a fault
+	StepNotDone = "n" // StepCheck has found a fault
 )
 
 // A Delivery is one step for one parcel. It goes to a node in the place of a query.
@@ -336,7 +335,7 @@ func (s Step) needs(section int) bool {
 	case logSection:
 		return s != StepCheck
 	case handInSection:
-		return s == StepTry || s == StepHandIn
+		return s == StepHandIn
 	case lastSection:
 		return s == StepReply
 	}

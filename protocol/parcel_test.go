@@ -49,7 +49,7 @@ func (o post) sealed(t testing.TB) (*Parcel, *Envelope) {
 func TestANodeIsShownEachRequestOfAParcelOnlyWhenItIsDue(t *testing.T) {
 	o := newPost()
 	sent, e := o.sealed(t)
-	for step, want := range map[Step][]int{StepLog: {2, 0, 0, 0}, StepTry: {2, 1, 15, 0}, StepHandIn: {2, 1, 15, 0}, StepReply: {2, 0, 0, 14}, StepCheck: {0, 0, 0, 0}} {
+	for step, want := range map[Step][]int{StepLog: {2, 0, 0, 0}, StepHandIn: {2, 1, 15, 0}, StepReply: {2, 0, 0, 14}, StepCheck: {0, 0, 0, 0}} {
 		raw := e.Delivery(o.roster.Ledger, step, nil)
 		d, err := DecodeDelivery(o.roster.Ledger, raw)
 		if err != nil || !IsDelivery(raw) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -153,6 +154,10 @@ func (s *session) deliver(paths []string, out string) (result delivered) {
 	parcels, unread, named := make([][]byte, len(paths)), make([]error, len(paths)), map[string]int{}
 	replyTo := func(path string) string { return filepath.Join(out, filepath.Base(path)) }
 	for i, path := range paths {
+		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() { // A pipe would keep all the others waiting.
+			unread[i] = cli.Errorf(protocol.Malformed, "this is not an ordinary file")
+			continue
+		}
 		parcel, err := readParcel(path)
 		if err == nil {
 			_, err = client.Describe(s.Roster(), parcel)
@@ -175,8 +180,9 @@ func (s *session) deliver(paths []string, out string) (result delivered) {
 			fate.Reply = replyTo(paths[i])
 			result.Delivered++
 		} else {
-			fate.Error, fate.Message = protocol.CodeOf(err), err.Error()
-			result.failure = cmp.Or(result.failure, fmt.Errorf("%q: %w", paths[i], err))
+			quoted := strconv.Quote(err.Error()) // It may have a file's name, which a stranger chose.
+			fate.Error, fate.Message = protocol.CodeOf(err), quoted[1:len(quoted)-1]
+			result.failure = cmp.Or[error](result.failure, cli.Errorf(fate.Error, "%q: %s", paths[i], fate.Message))
 		}
 		result.Parcels = append(result.Parcels, fate)
 	}

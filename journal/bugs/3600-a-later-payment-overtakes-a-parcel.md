@@ -12,4 +12,6 @@ Found by: a model, while designing parcels.
 
 **Why it is open.** A fix changes what a block does. A request would have to say that it is carried, and the ledger would then let it win though its log ends early. A backup's parcel could then win too, and raise the ledger's request number above the original's, which stops the original as a copy. That needs the stories of copies to be played again, for a loss of one trip.
 
+[The review](../review-of-parcels.md#bug-3600) found no fix that leaves blocks alone.
+
 **Test.** `TestAParcelWinsARefillThoughALaterPaymentHasOvertakenIt`, in `client`, is expected to fail.

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// stepCost lets a node take five steps a second with one parcel. A delivery has five in all.
+	// stepCost lets a node take five steps a second with one parcel. A delivery has four in all.
 	stepCost = 200 * time.Millisecond
 	// comparisonCost is for checking one hand-in against the archive.
 	comparisonCost = 10 * time.Millisecond

@@ -35,10 +35,8 @@ func Take(ctx context.Context, n Node, d *protocol.Delivery, p *protocol.Parcel)
 	switch d.Step {
 	case protocol.StepLog:
 		err = s.sync(p.Log...)
-	case protocol.StepTry, protocol.StepHandIn:
-		if done = d.Step == protocol.StepHandIn || !slices.ContainsFunc(p.HandIns, s.lacks); done {
-			err = s.handIn()
-		}
+	case protocol.StepHandIn:
+		err = s.handIn()
 	case protocol.StepReply:
 		return s.reply()
 	case protocol.StepCheck:
