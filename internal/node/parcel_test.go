@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -147,4 +150,85 @@ func TestLong_StrangersAndReplayersKeepNeitherAMemberNorItsNextParcelOut(t *test
 	}
 	require.Positive(t, unknown.Load())
 	require.Zero(t, strangersServed.Load())
+}
+
+// replayParcels has a carrier repeat one step of some delivered parcels at every node, until the test ends. It returns once each node has refused many.
+func (c *committee) replayParcels(step p.Step, parcels ...[]byte) {
+	ctx, stop := context.WithCancel(c.ctx)
+	var group sync.WaitGroup
+	c.t.Cleanup(func() { stop(); group.Wait() })
+	nodes := c.Roster.Committee().Nodes
+	busy := make([]atomic.Int64, len(nodes))
+	for i, node := range nodes {
+		for _, parcel := range parcels {
+			delivery := fixture.Must(p.DecodeEnvelope(c.Roster.Ledger, parcel)).Delivery(c.Roster.Ledger, step, nil)
+			group.Go(func() {
+				transport := dial.New(dial.Options{})
+				defer transport.Close()
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					if _, err := transport.Read(ctx, node, delivery); p.CodeOf(err) == p.Busy {
+						busy[i].Add(1)
+					}
+				}
+			})
+		}
+	}
+	for i := range nodes {
+		c.await("the replayer to be refused", func() bool { return busy[i].Load() > int64(300*len(parcels)) })
+	}
+}
+
+// deliver is as patient as the command line.
+func (c *committee) deliver(parcel []byte) client.Delivered {
+	ctx, cancel := client.Patiently(c.ctx, 30*time.Second)
+	defer cancel()
+	defer c.step("a delivery")
+	return client.New(c.Roster, c.transport, client.Options{}).Deliver(ctx, [][]byte{parcel})[0]
+}
+
+func TestLong_ReplayingAStallsReceiptsDoesNotKeepItsNextParcelOut(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	v := c.village(200, 1000)
+	for _, payer := range v[1:] {
+		sell(v[0], payer, 1)
+	}
+	old := fixture.Must(client.Pack(v[0], ""))
+	require.NoError(t, c.deliver(old).Err)
+	c.replayParcels(p.StepHandIn, old, old, old)
+	next := fixture.Must(client.Pack(v[0], ""))
+	// A delivery may get in by luck, and then the old parcel counts apart. This step changes nothing, so it can be tried often.
+	check := fixture.Must(p.DecodeEnvelope(c.Roster.Ledger, next)).Delivery(c.Roster.Ledger, p.StepCheck, nil)
+	for range 10 {
+		for _, node := range c.Roster.Committee().Nodes {
+			_, err := c.transport.Read(c.ctx, node, check)
+			require.NoError(t, err)
+		}
+	}
+	require.NoError(t, c.deliver(next).Err)
+}
+
+func TestLong_ReplayingOldParcelsDoesNotDelayAnOvertakenOne(t *testing.T) {
+	if knownbug.Shown(t, 3754, `was refused|^node \d:`) {
+		return
+	}
+	c := startCommittee(t, 4, nil)
+	v := c.village(2, 100_000)
+	var old [][]byte
+	for range 5 {
+		for range 300 {
+			fixture.Must(v[0].Spend(device.Bill{To: v[1].Identity().Account, Amount: 1, Ref: rand.Text()}))
+		}
+		old = append(old, fixture.Must(client.Pack(v[0], "")))
+		fixture.Must(client.Open(v[0], c.deliver(old[len(old)-1]).Reply))
+	}
+	c.replayParcels(p.StepReply, old...)
+	parcel := fixture.Must(client.Pack(v[0], ""))
+	sell(v[1], v[0], 1)
+	c.ferry(func() {}, v[1])
+	log := fixture.Must(p.DecodeEnvelope(c.Roster.Ledger, parcel)).Delivery(c.Roster.Ledger, p.StepLog, nil)
+	for i, node := range slices.Repeat(c.Roster.Committee().Nodes, 5) { // A whole delivery may get in by luck.
+		if _, err := c.transport.Read(c.ctx, node, log); p.CodeOf(err) == p.Busy {
+			t.Fatalf("call %d was refused: %v", i, err)
+		}
+	}
 }

@@ -89,7 +89,7 @@ type Gate struct {
 
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
-	parcels *throttle.Limiter[protocol.ShortHash]
+	parcels *throttle.Limiter[parcelKey]
 	// lookUps comes before Queue, for all queries.
 	lookUps   *throttle.Queue
 	lookingUp atomic.Int32
@@ -110,7 +110,7 @@ func NewGate() *Gate {
 		Unsigned: semaphore.NewWeighted(maxUnsigned),
 		senders:  throttle.NewLimiter[sender](runAhead),
 		readers:  throttle.NewLimiter[ledger.Holder](runAhead),
-		parcels:  throttle.NewLimiter[protocol.ShortHash](runAhead),
+		parcels:  throttle.NewLimiter[parcelKey](runAhead),
 		stewards: throttle.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
 		recalls:  throttle.NewQueue(1),
 	}
