@@ -16,14 +16,14 @@ The test of lost and reordered parcels had missed 3750, since it checks only tha
 
 ## What held
 
-Each was run once, on four busy cores. The nodes were separate processes, except where the row says otherwise.
+Each was run once or twice, on four busy cores. The nodes were separate processes, except where the row says otherwise.
 
 | Trial | Outcome |
 |---|---|
 | Folders made and used by releases 1, 2 and 3, with waiting receipts | Each packed, settled and was refilled in one trip. A second opening changed nothing. |
 | 180 kills of `pack`, `deliver` and `open` at random moments, over 30 trips | Every trip ended with the right balance, grant and receipts. One kill left a hidden temporary file beside the parcel. |
-| Two carriers with the same 50 parcels, during a rush, with 60 more devices syncing without pause and one of seven nodes dead | All 100 replies were right, in 17 s. The rules were at version 4, so other answers could be batched. A parcel's question has no salt, and is signed by itself. |
-| A stall with 698 payers, and another with the same payers after it | A parcel of 159 KB settled them all in 3 s. |
+| Two carriers with the same 50 parcels, during a rush, with 60 more devices syncing without pause and one of seven nodes dead | All 100 replies were right, in 17 s, and in 11 s after the last fix. The rules were at version 4, so other answers could be batched. A parcel's question has no salt, and is signed by itself. |
+| A stall with 698 payers, and another with the same payers after it | A parcel of 159 KB settled them all in 3 s, and in 7 s on a busier machine. |
 | Two changes of committee between packing and delivery | The reply led to the new committee, and settled the receipt. |
 | A suspended account with 300 payments, on three nodes of four | The log was confirmed, and the reply gave the reason. |
 | A log of 5,400 payments with random references | It took four trips. Only a parcel with the log's end asks for a refill, which the limits now say. |
