@@ -1,6 +1,6 @@
 # Returning payees on one machine
 
-[Bug 1500](bugs/1500-a-crowd-kept-its-own-overload-going.md) had shown only with a million devices. [`bench/payees.py`](../bench/payees.py) shows receipts that do not settle with 20,000 to 30,000, on the unchanged programs.
+[Bug 1500](bugs/1500-a-crowd-kept-its-own-overload-going.md) had shown only with a million devices. `bench/payees.py`, which is in the history at a6f840cf, showed receipts that do not settle with 20,000 to 30,000, on the unchanged programs.
 
     unshare --net --map-root-user bench/payees.py bin 24000 --rush 55 --seed 2
 
