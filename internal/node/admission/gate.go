@@ -47,6 +47,8 @@ const (
 	maxStewardReads = 32
 	// slowTurn is how long a member's look-up may take, with its wait, before the node counts as busy.
 	slowTurn = 250 * time.Millisecond
+	// While look-ups take under quickLookUp, each core has quickTurns.
+	quickLookUp, quickTurns = 5 * time.Millisecond, 3
 	// turnPatience is how long a member's query waits for its turn. Its caller must still be there when it is answered.
 	turnPatience = 5 * time.Second
 	// pacePatience is how long a command waits on its connection to be let in. It must be answered within a proxy's minute.
@@ -93,8 +95,9 @@ type Gate struct {
 	askers  *throttle.Limiter[protocol.AccountID] // for room
 	parcels *throttle.Limiter[parcelKey]
 	// lookUps comes before Queue, for all queries.
-	lookUps   *throttle.Queue
-	lookingUp atomic.Int32
+	lookUps    *throttle.Queue
+	lookingUp  atomic.Int32
+	lookUpTime atomic.Int64 // what one has lately taken, on average
 	// stewards is for their queries, which may take seconds, and so take no turn that a sync waits for.
 	stewards *throttle.Queue
 	// recalls is the line of orders that wait for a recall to stand for them.
@@ -119,10 +122,22 @@ func NewGate() *Gate {
 	}
 	g.Room = newRoom(g.backlog, g.Load.Slack)
 	// Look-ups leave a turn for checking orders and hand-ins, however long they take.
-	g.Queue = throttle.NewElasticQueue(func() int { return max(cores, int(g.lookingUp.Load())+1) })
+	g.Queue = throttle.NewElasticQueue(func() int { return max(g.turnsFor(cores), int(g.lookingUp.Load())+1) })
 	// A node is also full while it only waits for slow peers, and each refill is followed by three look-ups. So they keep half of the cores.
-	g.lookUps = throttle.NewElasticQueue(func() int { return int(math.Ceil(float64(cores) * min(max(2*(1-g.Load.Fullness()), 0.5), 1))) })
+	g.lookUps = throttle.NewElasticQueue(func() int {
+		return g.turnsFor(int(math.Ceil(float64(cores) * min(max(2*(1-g.Load.Fullness()), 0.5), 1))))
+	})
+	g.lookUpTime.Store(int64(2 * quickLookUp))
 	return g
+}
+
+// turnsFor is how many turns keep some cores working. On a busy node a turn stands idle while it passes to the next
+// goroutine, for longer than a quick look-up takes. So there are more of them, for as long as look-ups are quick.
+func (g *Gate) turnsFor(cores int) int {
+	if time.Duration(g.lookUpTime.Load()) < quickLookUp {
+		return quickTurns * cores
+	}
+	return cores
 }
 
 // Check runs verify, which checks a caller's signature, in its turn. The caller has not yet
@@ -171,7 +186,11 @@ func (g *Gate) lookUp(ctx context.Context, groups []any, work func()) (err error
 	gone := g.lookUps.Do(ctx, throttle.Ordinary, groups, func() {
 		g.lookingUp.Add(1)
 		defer g.lookingUp.Add(-1)
-		err = g.Queue.Do(ctx, throttle.Ordinary, groups, work)
+		err = g.Queue.Do(ctx, throttle.Ordinary, groups, func() {
+			began := time.Now()
+			work()
+			g.lookUpTime.Add((int64(time.Since(began)) - g.lookUpTime.Load()) / 1024)
+		})
 	})
 	return cmp.Or(gone, err)
 }

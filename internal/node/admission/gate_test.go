@@ -135,3 +135,16 @@ func TestLookUpsKeepHalfOfTheirCoresInAFullNode(t *testing.T) {
 		require.Equal(t, []int32{6, 6, 3}, []int32{atOnce(0), atOnce(20), atOnce(1000)})
 	})
 }
+
+func TestLookUpsHaveMoreTurnsOnlyWhileTheyAreQuick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate()
+		turnsAfter := func(lookUps int, each time.Duration) int {
+			for range lookUps {
+				require.NoError(t, gate.LookUp(t.Context(), ledger.Holder{Account: 1}, protocol.PublicKey{}, nil, func() { time.Sleep(each) }))
+			}
+			return gate.turnsFor(6)
+		}
+		require.Equal(t, []int{6, 18, 6}, []int{turnsAfter(0, 0), turnsAfter(2000, time.Millisecond), turnsAfter(20, 250*time.Millisecond)})
+	})
+}
