@@ -62,7 +62,12 @@ var errNoSignal = errors.New("no signal")
 
 func (l *link) carry(ctx context.Context, node protocol.Node, message []byte, deliver func()) error {
 	// Calls that are made together must arrive in the same order each time. Messages are random only further on.
-	jitter := crc32.ChecksumIEEE(slices.Concat(node.Key[:], message[:min(len(message), 40)])) % 1e6
+	front := message
+	if q, err := protocol.DecodeQuery(l.roster.Ledger, message); err == nil { // but for a query's salt
+		clear(q.Salt[:])
+		front = q.Encode(l.roster.Ledger)
+	}
+	jitter := crc32.ChecksumIEEE(slices.Concat(node.Key[:], front[:min(len(front), 40)])) % 1e6
 	delay, cancel := context.WithTimeout(ctx, time.Millisecond+time.Duration(jitter))
 	defer cancel()
 	<-delay.Done()
