@@ -29,6 +29,7 @@ type Appointment struct {
 	putOffs int           // visits in a row that ended for want of room
 	first   time.Time     // when the first of them began
 	crowd   time.Duration // what the signs of a crowd add to the time away
+	knocks  int           // the times since that it has not been let in at once
 	deniers []protocol.Node
 	avoided []protocol.PublicKey // the other nodes that may be liars, since they were slow or kept the device for long
 

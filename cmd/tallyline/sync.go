@@ -142,6 +142,10 @@ func (s *session) comeBack(last client.Exchanged) (client.Exchanged, error) {
 	}
 	s.progressed()
 	r, err := s.refresh(client.Returning, last.Appointment)
+	if err == nil && !r.Refilled && r.Appointment.PutOff() { // It has given way to refills.
+		last.Appointment, last.ComeBack = r.Appointment, r.ComeBack
+		return last, nil
+	}
 	r.Include(last)
 	return r, err
 }

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+)
+
+// This file lets refills go first at a node's door. The kernel's queue there cannot tell them from devices that have only come back
+// for their receipts. So in a great crowd such a device does not queue: it hangs up if it is not let in at once. See journal/room-for-returns.md.
+
+const (
+	// greatCrowd is the least that the signs of such a crowd add to the time away.
+	greatCrowd = 25 * time.Second
+	// A device waits for about knockLasts beyond two handshakes. It is then back in knockAgain, which is sooner than it would
+	// have passed a silent node, or in about knockLater once more than f nodes have kept it waiting.
+	knockLasts, knockAgain, knockLater = time.Second, 4 * time.Second, 24 * time.Second
+	// From longestKnocking after its first visit, it queues like any other.
+	longestKnocking = 3 * time.Minute
+)
+
+// knock returns a later appointment if the device should give way to others. Otherwise any node that has let it in is asked first.
+func (c *Client) knock(ctx context.Context, d *device.Device, p Plan) *Appointment {
+	last, usual := p.Keeps, c.usualHandshake()
+	if !last.PutOff() || last.crowd < greatCrowd || time.Since(last.first) > longestKnocking || p.Why >= ForNews || usual == 0 {
+		return nil
+	} else if status, err := d.Status(); err != nil || !last.refill.stands(time.Now(), status) {
+		return nil
+	}
+	committee := c.Roster().Committee()
+	node := committee.Nodes[c.rank(committee)[0]]
+	briefly, hangUp := context.WithTimeout(ctx, 2*usual+c.between(knockLasts/2, knockLasts*3/2))
+	defer hangUp()
+	if _, err := c.transport.Connect(briefly, node); err == nil {
+		c.stayWith(node)
+		return nil
+	} else if briefly.Err() == nil || ctx.Err() != nil || c.Hurried() {
+		c.shun(node)
+		return nil
+	}
+	next, wait := *last, knockAgain
+	if next.knocks++; next.knocks > committee.F() {
+		wait = c.between(knockLater*2/3, knockLater*4/3)
+	} else {
+		next.avoided = append(slices.Clone(last.avoided), node.Key)
+	}
+	next.at = time.Now().Add(wait)
+	return &next
+}

@@ -1,0 +1,96 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A doorway is an outage in which each node has a queue at its door.
+type doorway struct {
+	*outage
+	queue func(node int) time.Duration
+	dials atomic.Int32
+}
+
+// newDoorway has the shop put off, after a refill in a block with so many others. The nodes then have room.
+func newDoorway(n *network, others int, queue func(node int) time.Duration) (*doorway, *Appointment) {
+	o := newShortage(n)
+	n.crowd(others)
+	defer n.set(roomy, all...)
+	return &doorway{outage: o, queue: queue}, o.visit(nil).Appointment
+}
+
+func (d *doorway) Connect(ctx context.Context, node protocol.Node) (time.Duration, error) {
+	d.dials.Add(1)
+	wait := 150*ms + d.queue(d.Founding.Committee().Index(node.Key))
+	return wait, throttle.Sleep(ctx, wait)
+}
+
+func (d *doorway) keep(p Plan) Exchanged {
+	c := New(d.Founding, d, Options{Random: d.luck, Handshake: 150 * ms})
+	require.NoError(d.t, c.Await(d.t.Context(), p.Keeps))
+	return fixture.Must(c.Exchange(d.t.Context(), d.shop.Device, p))
+}
+
+func longQueues(int) time.Duration { return 5 * time.Second }
+
+func TestInAGreatCrowdAPayeeLeavesTheQueuesToRefillsButNotForEver(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		d, keeps := newDoorway(n, 300, longQueues)
+		began, knocks := time.Now(), 0
+		r := d.keep(Plan{Keeps: keeps})
+		for ; !r.Refilled; r = d.keep(Plan{Keeps: r.Appointment}) {
+			knocks++
+			require.True(t, r.Appointment.PutOff() && r.ComeBack > 0)
+			require.EqualValues(t, knocks, d.dials.Load())
+			require.Zero(t, d.uploads())
+		}
+		require.Len(t, r.Paid, 2)
+		require.InDelta(t, 210, time.Since(began).Seconds(), 30)
+		require.Less(t, knocks, 12)
+	})
+}
+
+func TestAPayeeQueuesIfItNeedsARefillOrItsMemberWaitsOrTheCrowdIsSmall(t *testing.T) {
+	for name, c := range map[string]struct {
+		others int
+		pays   bool
+		why    Reason
+	}{"a small crowd": {others: 20}, "it has paid": {others: 300, pays: true}, "its member waits": {others: 300, why: ForNews}} {
+		simulate(t, func(t *testing.T, n *network) {
+			d, keeps := newDoorway(n, c.others, longQueues)
+			if c.pays {
+				d.shop.pay(d.gone, 1)
+			}
+			require.Len(t, d.keep(Plan{Keeps: keeps, Why: c.why}).Paid, 2, name)
+		})
+	}
+}
+
+func TestTwoNodesThatLetNobodyInCostAPayeeNoMoreThanSilentOnesDid(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		silent := map[int]bool{}
+		d, keeps := newDoorway(n, 300, func(node int) time.Duration {
+			if len(silent) < 2 {
+				silent[node] = true
+			}
+			return map[bool]time.Duration{true: never}[silent[node]]
+		})
+		require.NoError(t, d.client().Await(t.Context(), keeps))
+		began, r := time.Now(), Exchanged{Appointment: keeps}
+		for r.Appointment != nil {
+			r = d.keep(Plan{Keeps: r.Appointment})
+		}
+		require.Len(t, r.Paid, 2)
+		require.Less(t, time.Since(began), 16*time.Second)
+	})
+}
