@@ -50,6 +50,6 @@ The first run shared its cores with the long tests, at a lower priority. Its loa
 | Test | As strict? |
 |---|---|
 | The window's growth, over 25 blocks in place of 10 | Not about speed, which no document promises: at 5% a block, it needs 23. It still fails if a window grows unused. |
-| 60 crowds in place of 12, no longer expected to fail | Stricter, with the same seeds and limit. It has moved among the long tests. Bug 1500 is still open, and now has no test that is expected to fail. |
+| 60 crowds in place of 12, no longer expected to fail | Stricter, with the same seeds and limit. Sixty other seeds pass too. It has moved among the long tests. Bug 1500 is still open, and now has no test that is expected to fail. |
 | The words that `proof_test.go` awaits | As strict about the screen, in both languages. No test now looks for the hint to point the camera. |
 | The new arguments in `room_test.go` and `door_test.go` | Yes. The limits and loads are the same. |
