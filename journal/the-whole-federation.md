@@ -193,3 +193,8 @@ Memory and the lines were not limits. The liar, which holds answers back, reache
 
 - **We took returns for the whole cause of the jam.** They fell by 85%, and the jam was worse. Fewer returns were not enough, since those who did get in waited inside.
 - **We again had no metric for hand-ins, the room or the line for look-ups.** So the timeline shows hand-ins only through the spends that they confirmed.
+
+## The third run
+
+In 94b5dcb3 look-ups keep half the cores, the index keeps 4 million heads, a large node lets 2 GiB of garbage gather, and commands may take 230 ms.
+The machines, the seed and the faults are those of the first run. **Does the jam end, does the table hold, and if not, what limits it now?**
