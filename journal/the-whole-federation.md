@@ -194,7 +194,87 @@ Memory and the lines were not limits. The liar, which holds answers back, reache
 - **We took returns for the whole cause of the jam.** They fell by 85%, and the jam was worse. Fewer returns were not enough, since those who did get in waited inside.
 - **We again had no metric for hand-ins, the room or the line for look-ups.** So the timeline shows hand-ins only through the spends that they confirmed.
 
-## The third run
+## The third run jammed, but recovered
 
 In 94b5dcb3 look-ups keep half the cores, the index keeps 4 million heads, a large node lets 2 GiB of garbage gather, and commands may take 230 ms.
-The machines, the seed and the faults are those of the first run. **Does the jam end, does the table hold, and if not, what limits it now?**
+The machines are like those of the first run, and the seed is the same. **Does the jam end, does the table hold, and if not, what limits it now?**
+
+It took 66 core-hours. **Node 0 lost power in place of node 3,** because the host was taking 4 to 5 of its 8 cores during the set-up. It fell silent and lost power at 29 s, was started at 90 s, and was voting at 132 s. Node 5 lied as before.
+
+**The jam now ends, at about 195 s, and every promise is kept. But all four times in the table are still missed.** Every sync finished, all 43.2 million receipts settled, and no spend was refused.
+There were 1.0 million hand-ins and 804,000 returns, and 53% of devices settled in one visit.
+
+| | Target | This run | The second run |
+|---|---|---|---|
+| Informed, p99 | 5 s | **179 s** (the median is 11.7 s) | never (63 s) |
+| Every vendor informed | 15 s | **248 s** | never |
+| All of a device's receipts settled, p99 | 120 s | **243 s** (the median is 57 s) | never (143 s) |
+| The last receipt, after the end | 30 s | **46 s** | 5.3% open after two minutes |
+| An honest node's memory | 8 GiB | 5.8 GiB | 4.3 GiB |
+| Promises | all | all | two broken |
+
+| Who | Devices | Unfinished | The wait: median; p99 | Informed: median; p99 | Settled: median; p99 | In one visit | Returns; connections, each |
+|---|---|---|---|---|---|---|---|
+| The first wave | 498,727 | 0 | 2.9; 197 s | 4.9; 198 s | 124; 253 s | 11% | 1.6; 9.4 |
+| The second wave | 401,489 | 0 | 14.5; 82 s | 16.4; 83 s | 17.3; 84 s | 98% | 0.02; 3.9 |
+| Rural devices | 100,152 | 0 | 5.3; 160 s | 7.8; 164 s | 16.5; 208 s | 83% | 0.2; 4.2 |
+| Vendors | 200 | 0 | 3.3; 215 s | 5.6; 215 s | 193; 248 s | 4% | 3.0; 14.0 |
+
+### What spoils the third run's times
+
+- **The host took less than before, so not all of the gain is the build's.** From 36 to 96 s it took 1.5 cores from nodes 2 and 3, 0.8 from node 4, 0.4 from node 1 and 0.2 from node 6. No honest node was half a machine throughout, as node 2 was in the second run.
+  Node 0 lost little in the timed part, so the choice of it probably gained nothing. It did leave the sites with two, two and one honest nodes, where the other runs had three, one and one.
+- **The lab was full for 968,000 actions.** Until 192 s the devices' machines had 2.4 to 3.4 cores idle on average, and the busiest as little as 0.7. The host stole about 1.1 from them, and their processes waited 2.2 times as long as they ran.
+
+### The third run's timeline
+
+The columns are those of the second run. Payees who were put off are now counted, by `tallyline_put_off_total`. There were 808,000 such answers.
+
+| Seconds | Syncs | Spends | Reads: answered; lost | Put off | A read takes | Connections: dialled; accepted | Packets dropped | Blocks | Node 6's cores: used; idle |
+|---|---|---|---|---|---|---|---|---|---|
+| 12 to 24, with 8,600 new devices | 8,800 | 611,000 | 8,800; 930 | 8,500 | 3.5 s | 21,000; 19,000 | 6,000 | 6.7 | 4.8; 1.2 |
+| 24 to 36 | 8,400 | 569,000 | 10,700; 1,400 | 10,200 | 2.2 s | 24,000; 21,000 | 7,000 | 6.3 | 4.7; 1.2 |
+| 36 to 60, with node 0 off | 5,900 | 372,000 | 7,600; 510 | 6,800 | 3.6 s | 42,000; 13,000 | 142,000 | 4.8 | 4.5; 1.3 |
+| 60 to 96, between the waves | 2,200 | 244,000 | 8,000; 1,100 | 5,200 | 3.3 s | 37,000; 25,000 | 250,000 | 4.8 | 4.7; 1.0 |
+| 96 to 120 | 910 | 111,000 | 10,700; 1,000 | 3,500 | 3.2 s | 35,000; 30,000 | 189,000 | 6.0 | 4.7; 1.0 |
+| 120 to 156, with 7,000 new devices | 3,700 | 41,000 | 12,500; 570 | 2,000 | 2.7 s | 36,000; 23,000 | 173,000 | 6.1 | 4.8; 0.9 |
+| 156 to 180 | 7,100 | 18,000 | 13,700; 300 | 640 | 2.8 s | 37,000; 18,000 | 187,000 | 5.6 | 4.7; 1.0 |
+| 180 to 216 | 5,300 | 6,400 | 11,000; 380 | 160 | 1.0 s | 9,500; 12,000 | 53,000 | 8.3 | 4.0; 2.0 |
+| 216 to 300 | 800 | 390 | 1,800; 50 | 0 | 0.04 s | 1,400; 1,500 | 0 | 14 | 1.7; 4.5 |
+
+Node 6 was usually the slowest honest node at reads. Node 1's took 0.8 to 1.9 s from 12 to 192 s. Over 12 s, a line carried at most 335 Mbit/s in and 320 out.
+These are profiles of 10 s on node 6, and as before the last three rows are not further shares.
+
+| From | 15 s | 45 s | 100 s | 150 s | 200 s |
+|---|---|---|---|---|---|
+| Cores | 4.6 | 4.2 | 4.8 | 4.8 | 2.8 |
+| Handshakes | 16% | 12% | 15% | 15% | 18% |
+| Its own reads | 9% | 15% | 25% | 19% | 31% |
+| Signing other nodes' reads | 7% | 13% | 18% | 12% | 4% |
+| Collecting garbage | 7% | 7% | 6% | 7% | 6% |
+| Accepting, HTTP and closing | 13% | 10% | 13% | 12% | 12% |
+| Checking syncs and hand-ins | 14% | 10% | 10% | 13% | 9% |
+| Applying, saving and indexing | 23% | 12% | 6% | 6% | 3% |
+| Checkpoints | 0% | 13% | 0% | 9% | 0% |
+| Consensus and the links | 6% | 5% | 4% | 5% | 8% |
+| Cores on look-ups | 0.4 | 0.7 | 1.1 | 0.7 | 0.6 |
+| Cores on seeks in the index's database | 0.00 | 0.07 | 0.16 | 0.06 | 0.11 |
+| Callers' reads in line for a look-up | 4,474 | 4,626 | 5,914 | 5,124 | under 4 |
+
+Two of the second run's limits are gone. Seeks took at most 0.17 of a core, against 1.2, and garbage took 7% of the time, against 17%.
+
+### What limits the third run
+
+1. **Five honest nodes cannot carry the first wave.** Six just did, with about one core idle on each and 0.9 in the tunnel. With node 0 off, they ordered 5,900 syncs a second of 8,600.
+   All nodes also wrote a checkpoint at once in each wave, from 45 s and from 152 s, for 8 to 16 s. Syncs fell from 7,200 to 4,600 a second around the first, but the doors were filling then too.
+2. **Reads still fill the door, and refills wait outside with them.** From 60 to 180 s the honest nodes had about 6,200 files open, and a command that got in took 0.5 to 0.7 s. From 96 to 120 s they accepted 30,000 connections a second for 11,600 answers, and ordered only 910 syncs.
+   Nearly every read of the first wave put its payee off, so the same door had to take those payees again.
+3. **Look-ups have three to six turns, but use about one core or less.** In the first wave they wait for the locks of the ledger and the index. Applying blocks took 53% of node 6's wall time until 26 s, and about a third of node 1's. In three of four lists of goroutines from that wave, every holder of a turn was waiting for such a lock.
+   In a trace of one second on node 1 at 160 s, look-ups waited 0.4 s for the locks, and 1.1 s for a processor after they had been given a turn. A peer's request for a signature waits in the same line, so about 2,000 of node 1's reads were waiting for peers.
+
+Memory and the lines were not limits. The liar reached 7.1 GiB.
+
+### Mistakes and wrong guesses in the third run
+
+- **We took the number of turns for the limit on look-ups.** With at least three times as many, node 6's look-ups got 0.4 of a core at 15 s, where they had got 0.3, and its line was longer.
+- **Stolen time in the set-up did not foretell it in the run.** Node 0 lost 1.1 cores in the first 12 s, and 0.6 in the next.
