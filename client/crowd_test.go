@@ -15,6 +15,7 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -74,10 +75,12 @@ func (q *queueing) Submit(ctx context.Context, node protocol.Node, command []byt
 	return q.network.Submit(ctx, node, command, epoch)
 }
 
-func TestThreeTimesAsManySyncsAsNodesCanServeAreServedAtNearlyTheirFullRate(t *testing.T) {
+const overloadDevices = 700
+
+// overload sends syncs at three times the rate that slow nodes can serve, and counts those served in the time that would do for all.
+func overload(t *testing.T) (served int, connections int32) {
 	simulate(t, func(t *testing.T, n *network) {
-		const devices = 700
-		nodes, dials, crowd := map[protocol.PublicKey]*slowNode{}, new(atomic.Int32), make([]member, devices)
+		nodes, dials, crowd := map[protocol.PublicKey]*slowNode{}, new(atomic.Int32), make([]member, overloadDevices)
 		for i := range crowd {
 			crowd[i] = n.newMember(10)
 		}
@@ -94,12 +97,27 @@ func TestThreeTimesAsManySyncsAsNodesCanServeAreServedAtNearlyTheirFullRate(t *t
 			syncs.Go(func() { assert.NoError(t, errOf(c.Exchange(n.soon(), m.Device, Plan{}))) })
 			time.Sleep(each / 3)
 		}
-		time.Sleep(time.Until(began.Add(devices * each)))
-		_, served := n.count()
+		time.Sleep(time.Until(began.Add(overloadDevices * each)))
+		_, served = n.count()
 		syncs.Wait()
-		t.Logf("%d of %d were served in time, with %d connections in all", served, devices, dials.Load())
-		require.Greater(t, served, devices*2/3)
+		connections = dials.Load()
 	})
+	return served, connections
+}
+
+func TestThreeTimesAsManySyncsAsNodesCanServeAreServedAtNearlyTheirFullRate(t *testing.T) {
+	served, connections := overload(t)
+	t.Logf("%d of %d were served in time, with %d connections in all", served, overloadDevices, connections)
+	require.Greater(t, served, overloadDevices*2/3)
+}
+
+func TestAnOverloadCostsNodesNoMoreThanATenthOfTheirRate(t *testing.T) {
+	if knownbug.Shown(t, 1500, "of their rate") {
+		return
+	}
+	if served, _ := overload(t); served < overloadDevices*9/10 {
+		t.Errorf("the nodes kept %d%% of their rate", 100*served/overloadDevices)
+	}
 }
 
 func TestARoutineSyncJoinsQueuesOneAtATimeAndStillGetsPastSilentNodes(t *testing.T) {
