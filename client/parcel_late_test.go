@@ -44,3 +44,22 @@ func TestAReplySettlesItsReceiptsThoughOthersOfItsParcelSettledWeeksAgo(t *testi
 	x := stall.open(n.carry(second)[0])
 	require.Equal(t, []int{1, 0}, []int{len(x.Paid), x.Waiting})
 }
+
+// A grant that is dated by the ledger starts later than the packing of a parcel that is still on its way. See bug 3812.
+func TestAParcelsOwnReplyDoesNotEndAGrantThatTheLedgerDated(t *testing.T) {
+	n := newNetwork(t)
+	m := n.villager(1000)
+	old, first, second := m.pack(), m.pack(), m.pack()
+	m.tryInVain()
+	n.Pass(10 * aDay)
+	won := n.Now()
+	n.carry(first)
+	m.open(n.carry(old)[0])
+	reply := n.carry(second)[0]
+	n.Pass(5 * aDay)
+	require.EqualValues(t, 1000, m.stands().Remaining)
+	m.open(reply)
+	after := m.reopened().stands()
+	require.EqualValues(t, 1000, after.Remaining)
+	require.WithinDuration(t, won.Add(14*aDay), after.Expires, time.Minute)
+}

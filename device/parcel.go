@@ -115,8 +115,8 @@ func (d *Device) AdoptCarried(f *protocol.Confirmation, sent Dispatch) (Status, 
 		err := d.adopt(f, recorded)
 		if d.Grant.Request != held.Request && d.Grant.Request == s.Granted && s.Granted != 0 {
 			d.timeCarriedGrant(asked, sent.LedgerTime.Add(protocol.Period(asked.At-sent.At)), f)
-			// A request that came after the dispatch also came after that of the grant which it renews, and that may be the later of the two.
-			if s.Granted > sent.Last && held.Request != 0 && held.Watch.shows() < d.Grant.Watch.shows() {
+			// The ledger made this grant after the one that it renews, so it must not end sooner.
+			if held.Request != 0 && held.Watch.shows() < d.Grant.Watch.shows() {
 				d.Grant.Watch = held.Watch
 			}
 		}

@@ -12,6 +12,6 @@ There were two smaller forms. If a later reply only restated an earlier parcel's
 
 **Fix.** The parcel dates its own three requests. Any other that the device has forgotten is dated by the ledger's clock, counted from the parcel. Passing such a grant over would be simpler, but its own reply is then ignored if the ledger's tip has moved between the two.
 
-That date is as good as the device's estimate of the ledger's time. It is late only if the clock is over an hour slow and the estimate lags too, and then by that lag.
+That date is as good as the device's estimate of the ledger's time. It is late only if that estimate lags and is over an hour from the clock, and then by that lag.
 
 **Tests.** `TestAnOldParcelsReplyDoesNotAgeTheGrantOfANewerOne`, `TestRepliesThatChangePlacesStillBringTheRefill` and `TestARestoredBackupDatesAGrantByTheParcelThatWonIt`, in `client`.

@@ -1,0 +1,13 @@
+Status: fixed
+
+Found by: a model, in [the review of the last changes](../review-of-the-last-changes.md).
+
+# 3812: A parcel's own reply could end a live grant
+
+**How it showed.** Three parcels were delivered ten days late. The oldest one's reply told of the second's grant, and the device could pay 10.00 until day 24. On day 15 it opened the third's reply, and could pay nothing.
+
+**Cause.** Since bug 3750, a forgotten request is dated by the ledger, which may be after the packing of a later parcel. The guard of bug 3730 did not cover a parcel's own requests.
+
+**Fix.** No carried grant starts before the one that it renews. The ledger made it later, so it still ends no later on the device than there.
+
+**Test.** `TestAParcelsOwnReplyDoesNotEndAGrantThatTheLedgerDated`, in `client`.
