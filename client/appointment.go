@@ -29,6 +29,7 @@ type Appointment struct {
 	putOffs int           // visits in a row that ended for want of room
 	first   time.Time     // when the first of them began
 	crowd   time.Duration // what the signs of a crowd add to the time away
+	great   bool          // a block has shown a great one
 	knocks  int           // the times since that it has not been let in at once
 	deniers []protocol.Node
 	avoided []protocol.PublicKey // the other nodes that may be liars, since they were slow or kept the device for long
@@ -50,8 +51,9 @@ func (c *Client) appoint(x *exchange, began time.Time) (*Appointment, time.Durat
 	a, wait := &Appointment{refill: x.refill}, c.between(comeBackAfter/2, comeBackAfter*3/2)
 	if len(x.missing) > 0 && x.room.denies() {
 		a.deniers, a.first, a.crowd = x.deniers, began, awayPerCommand*time.Duration(x.inBlock)+awayPerWait*max(x.waited-2*c.options.Handshake, 0)
+		a.great = x.inBlock >= greatCrowd
 		if last := x.plan.Keeps; last.PutOff() {
-			a.putOffs, a.first, a.crowd = last.putOffs, last.first, max(a.crowd, last.crowd)
+			a.putOffs, a.first, a.crowd, a.great = last.putOffs, last.first, max(a.crowd, last.crowd), a.great || last.great
 		}
 		longest := min(firstLongestAway<<min(a.putOffs, 2)+a.crowd, LongestRushWait)
 		if !x.isShortOfRoom() {

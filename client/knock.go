@@ -12,8 +12,8 @@ import (
 // for their receipts. So in a great crowd such a device does not queue: it hangs up if it is not let in at once. See journal/room-for-returns.md.
 
 const (
-	// greatCrowd is the least that the signs of such a crowd add to the time away.
-	greatCrowd = 25 * time.Second
+	// greatCrowd is how many commands in the block of a refill show such a crowd. A slow refill does not, since the line may be slow.
+	greatCrowd = 250
 	// A device waits for about knockLasts beyond two handshakes. It is then back in knockAgain, which is sooner than it would
 	// have passed a silent node, or in about knockLater once more than f nodes have kept it waiting.
 	knockLasts, knockAgain, knockLater = time.Second, 4 * time.Second, 24 * time.Second
@@ -24,7 +24,7 @@ const (
 // knock returns a later appointment if the device should give way to others. Otherwise any node that has let it in is asked first.
 func (c *Client) knock(ctx context.Context, d *device.Device, p Plan) *Appointment {
 	last, usual := p.Keeps, c.usualHandshake()
-	if !last.PutOff() || last.crowd < greatCrowd || time.Since(last.first) > longestKnocking || p.Why >= ForNews || usual == 0 {
+	if !last.PutOff() || !last.great || time.Since(last.first) > longestKnocking || p.Why >= ForNews || usual == 0 {
 		return nil
 	} else if status, err := d.Status(); err != nil || !last.refill.stands(time.Now(), status) {
 		return nil

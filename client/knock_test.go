@@ -11,6 +11,7 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -92,5 +93,47 @@ func TestTwoNodesThatLetNobodyInCostAPayeeNoMoreThanSilentOnesDid(t *testing.T) 
 		}
 		require.Len(t, r.Paid, 2)
 		require.Less(t, time.Since(began), 16*time.Second)
+	})
+}
+
+// heldByALiar is how long a shop takes to settle if the first node that it meets claims to have no room, and the others have plenty.
+// Its line has become slow: each handshake takes 3 s, where 150 ms is usual.
+func heldByALiar(t *testing.T, n *network, others int) time.Duration {
+	d := &doorway{outage: newOutage(n, true), queue: func(int) time.Duration { return 3 * time.Second }}
+	n.crowd(others)
+	n.set(manner{room: roomy.room, delay: 3 * time.Second}, all...)
+	d.meets(always(manner{room: full.room, delay: 3 * time.Second}))
+	began := time.Now()
+	r := fixture.Must(New(d.Founding, d, Options{Random: d.luck, Handshake: 150 * ms}).Exchange(t.Context(), d.shop.Device, Plan{}))
+	require.True(t, r.Appointment.PutOff())
+	for r.Appointment != nil {
+		r = d.keep(Plan{Keeps: r.Appointment})
+	}
+	require.Empty(t, fixture.Must(d.shop.Unsettled()))
+	return time.Since(began)
+}
+
+func TestASlowLineIsNotTakenForAGreatCrowd(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) { require.Less(t, heldByALiar(t, n, 0), promisedDelay) })
+}
+
+func TestInAGreatCrowdALiarHoldsAPayeeUpFor110SecondsAtMost(t *testing.T) {
+	if knownbug.Shown(t, 3811, "held the receipts up") {
+		return
+	}
+	simulate(t, func(t *testing.T, n *network) {
+		if held := heldByALiar(t, n, 300); held >= promisedDelay {
+			t.Fatalf("one liar held the receipts up for %v", held)
+		}
+	})
+}
+
+// A wallet works out from these whether the device carries less than its member asked for.
+func TestAPayeeThatGivesWayStillReportsItsOwnFigures(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		d, keeps := newDoorway(n, 300, longQueues)
+		r := d.keep(Plan{Keeps: keeps})
+		require.False(t, r.Refilled)
+		require.Equal(t, []any{fixture.Must(d.shop.Status()).Remaining, 2}, []any{r.Synced.Remaining, r.Waiting})
 	})
 }
