@@ -77,3 +77,49 @@ In a crowd a device shakes hands with about one node more than it needs, so we g
 | 2 s; 4 s; 1.6 s | 12.5; 21.7 | 2.60 | 101 | 58 |
 
 A whole connection fewer saved 2% of the CPU, since most of the extra ones are hung up on before their handshakes. Patience would also give a slow liar more time, so none of it landed.
+
+## Letting refills go first at the door
+
+In [the federation's third run](the-whole-federation.md) the jam ended, but refills fell to 900 a second while returns filled the listen queues. The kernel cannot tell the two apart, and a node knows only after the handshake.
+
+| Option | |
+|---|---|
+| A longer time away | Not built. It would break the bound of 48 s for each liar, and only moves the returns into the next wave. |
+| A quick refusal at the node | Not built. The handshake has been paid for, and the device would then try two more nodes. |
+| Pacing the door by the reads that wait | Not built. Refills would still queue behind returns, and members with slow queries could close the door. |
+| **A returning device hangs up unless it is let in within about a second** | Chosen. Refills stay in the queue, and a caller who has gone costs no handshake. |
+
+It does so only after a refill in a block of 250 commands or more, and only for three minutes. It costs [bug 3811](bugs/3811-giving-way-outlasts-the-bound-on-liars.md): in such a crowd, a payee that one liar has put off can wait 216 s.
+We kept it all the same, since without it refills waited as long. We have not checked that a browser really leaves the queue when its call is aborted.
+
+The same build gives quick look-ups three turns for each core. Their turns had stood idle while a block was applied, and while the scheduler passed them on. [The review](review-of-the-last-changes.md) found that look-ups of 2 ms can now fill every core, which was not tried on a real node.
+The fourth run has both changes, and much less stolen time, so we cannot say what each gained.
+
+## Overload
+
+`bench/overload.py bin --best 1900` gives each node one core, and sends 5,700 devices a second for two minutes. Shorter trials at f44bacfd had finished 1,410 and 1,909 a second. These are single runs on an idle machine.
+
+| | Refills finished, of the best rate | The longest wait | The wait at 400 s, p99 | The last receipt | Promises |
+|---|---|---|---|---|---|
+| 94b5dcb3 | 84% | unfinished | 62 s | open after 120 s | two broken |
+| 0c10d6da, in which returns give way | 102% | 508 s | 8.2 s | 108 s | all kept |
+
+So the rate holds, but the nodes do not recover at once: the payees who gave way then come back. The lab had no room for over 900,000 actions in each run, so real devices would have made a larger crowd. The best rate may also be higher in these builds than the one that we measured.
+
+## What it costs on one machine
+
+A tenth of the federation fills one machine, half of it with the lab. There the extra hand-ins come straight out of refills. These are single runs with the two faults.
+
+| | Wait; informed, p99, s | In one visit | Last receipt, s | A node's CPU, s | The host's wait, s |
+|---|---|---|---|---|---|
+| 5882af4f, three runs with seed 5200303 | 7.6 to 8.7; 8.8 to 11.1 | | 39 to 50 | 104 to 115 | 14 to 103 |
+| f44bacfd, with seed 5300303 | 8.3; 12.1 | 47% | 30 | 97 | 15 |
+| 94b5dcb3 | 10.4; 15.5 | 47% | 38 | 97 | 49 |
+| 0c10d6da | 10.9; 17.4 | 50% | 38 | 97 | 78 |
+
+So that load is informed later than it was. Our guess is the devices with few receipts, which are no longer put off, and we did not test it.
+Three tenths of the burst with the two faults, at 0c10d6da, had a wait of 1,006 ms, settled in 0.72 s at the median and 39 s at p99, and made 1.66 connections.
+
+## A lead
+
+In the federation's fourth run, nodes refused about one early question for each device as `stale_height`. By reading, that is the lab's doing. It stops payers' clocks during the set-up, which takes five minutes at that size, so their estimates of the ledger's time run ahead afterwards. Each such device then pays for one more round trip.

@@ -26,6 +26,6 @@ On [three tenths of the federation](../the-main-job-under-faults.md), c82abb43 d
 Payees that have been put off can still fill the nodes' doors when they return. In the model, with 100 s of work and two nodes silent, the last one read after more than two minutes in 9 of 48 crowds, and after 132 s at worst.
 On [the whole federation at a6f840cf](../the-whole-federation.md), they came back 4.57 million times and kept the listen queues full for over five minutes. Refills waited behind them, and 99% were informed only after 237 s. The host had taken half of three nodes' cores in the first wave.
 
-**Since [returns earn room](../room-for-returns.md),** that jam ends, and the model's last payee reads after 101 s in all 60 crowds. What is still open is that an overload costs more than its own time. Refills wait for minutes in the whole federation, and nodes finish less than nine tenths of their best rate.
+**Since [returns earn room](../room-for-returns.md),** that jam ends, and the model's last payee reads after 101 s in all 60 crowds. What is still open is that an overload costs more than its own time. The slowest refill of the whole federation took 107 s, and one-core nodes need 108 s more to settle an overload's receipts. In the model, whose full queues refuse callers, nodes finish 79% of their best rate.
 
 **Test.** `client/crowd_test.go`, `TestAFullDoorLetsADeviceFinishItsSyncButNotStayOn`, `TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort` and `TestLong_PayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime` cover what is mended. `TestAnOverloadCostsNodesNoMoreThanATenthOfTheirRate` is expected to fail, and `bench/overload.py` shows the same on real nodes.
