@@ -278,3 +278,8 @@ Memory and the lines were not limits. The liar reached 7.1 GiB.
 
 - **We took the number of turns for the limit on look-ups.** With at least three times as many, node 6's look-ups got 0.4 of a core at 15 s, where they had got 0.3, and its line was longer.
 - **Stolen time in the set-up did not foretell it in the run.** Node 0 lost 1.1 cores in the first 12 s, and 0.6 in the next.
+
+## The fourth run
+
+In 0c10d6da a returning payee in a great crowd hangs up if it is not let in within about a second, and quick look-ups have three turns for each core.
+The seed is 5300102, and node 3 loses power whatever the host steals. **Do refills now go first, does the table hold, and if not, what limits it?**
