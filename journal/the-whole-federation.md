@@ -279,7 +279,87 @@ Memory and the lines were not limits. The liar reached 7.1 GiB.
 - **We took the number of turns for the limit on look-ups.** With at least three times as many, node 6's look-ups got 0.4 of a core at 15 s, where they had got 0.3, and its line was longer.
 - **Stolen time in the set-up did not foretell it in the run.** Node 0 lost 1.1 cores in the first 12 s, and 0.6 in the next.
 
-## The fourth run
+## The fourth run did not jam
 
 In 0c10d6da a returning payee in a great crowd hangs up if it is not let in within about a second, and quick look-ups have three turns for each core.
 The seed is 5300102, and node 3 loses power whatever the host steals. **Do refills now go first, does the table hold, and if not, what limits it?**
+
+It took 51 core-hours. Node 3 fell silent and lost power at 29 s, was started at 90 s, and was voting at 128 s. Node 5 lied as before.
+
+**Refills now mostly go first, and every promise is kept. But three of the table's four times are still missed.** The second wave, taken alone, meets its targets.
+Every sync finished, all 43.3 million receipts settled, and no spend was refused. There were 1.2 million hand-ins and 1.8 million returns, and 52% of devices settled in one visit.
+
+| | Target | This run | The third run |
+|---|---|---|---|
+| Informed, p99 | 5 s | **14.5 s** (the median is 1.4 s, and the longest 107 s) | 179 s (11.7 s) |
+| Every vendor informed | 15 s | **21.5 s** | 248 s |
+| All of a device's receipts settled, p99 | 120 s | **156 s** (the median is 8.5 s) | 243 s (57 s) |
+| The last receipt, after the end | 30 s | 5.5 s | 46 s |
+| An honest node's memory | 8 GiB | 5.7 GiB | 5.8 GiB |
+| Promises | all | all | all |
+
+| Who | Devices | Unfinished | The wait: median; p99 | Informed: median; p99 | Settled: median; p99 | In one visit | Returns; connections, each |
+|---|---|---|---|---|---|---|---|
+| The first wave | 498,857 | 0 | 1.7; 11.5 s | 2.1; 17.3 s | 80; 163 s | 8% | 3.5; 7.9 |
+| The second wave | 400,835 | 0 | 0.7; 3.4 s | 0.9; 3.8 s | 1.0; 15.4 s | 99% | 0.02; 1.8 |
+| Rural devices | 100,435 | 0 | 1.9; 13.5 s | 2.6; 17.3 s | 3.3; 116 s | 85% | 0.4; 2.6 |
+| Vendors | 200 | 0 | 1.4; 9.3 s | 1.9; 14.0 s | 143; 185 s | 0% | 5.9; 12.1 |
+
+### What spoils the fourth run's times
+
+- **The host took less than in any earlier run, so not all of the gain is the build's.** Until 120 s it took 0.4 of a core or less from each honest node that was serving. The seed is new too, and the build has two changes for speed, so we cannot say what each gained by itself.
+- **The lab was never full, but its processes waited 1.9 times as long as they ran.** Until 180 s the devices' machines had 2.5 to 4.7 cores idle on average, and the busiest as little as 0.8. The host stole 0.3 to 0.8 from them.
+
+### The fourth run's timeline
+
+The columns are those of the third run. Payees were put off 982,000 times. Outside 36 to 120 s, most of the dropped packets were the liar's.
+
+| Seconds | Syncs | Spends | Reads: answered; lost | Put off | A read takes | Connections: dialled; accepted | Packets dropped | Blocks | Node 6's cores: used; idle |
+|---|---|---|---|---|---|---|---|---|---|
+| 12 to 24, with 8,600 new devices | 8,700 | 840,000 | 10,200; 30 | 9,700 | 0.11 s | 17,000; 17,000 | 46 | 8.7 | 4.4; 1.5 |
+| 24 to 36 | 8,400 | 676,000 | 13,200; 75 | 12,100 | 0.20 s | 23,000; 23,000 | 1,400 | 7.2 | 4.7; 1.3 |
+| 36 to 60, with node 3 off | 7,700 | 388,000 | 13,000; 200 | 10,500 | 0.30 s | 39,000; 19,000 | 71,000 | 6.2 | 4.6; 1.3 |
+| 60 to 66, with the rest of the wave | 8,000 | 310,000 | 13,400; 500 | 8,300 | 0.33 s | 35,000; 16,000 | 108,000 | 5.7 | 4.6; 1.4 |
+| 66 to 78 | 1,900 | 220,000 | 16,400; 920 | 8,100 | 0.61 s | 30,000; 23,000 | 27,000 | 6.2 | 5.0; 1.0 |
+| 78 to 120 | 4,200 | 64,000 | 17,200; 1,100 | 4,900 | 0.39 s | 36,000; 26,000 | 81,000 | 6.4 | 4.9; 1.1 |
+| 120 to 144, with 7,000 new devices | 7,000 | 20,000 | 18,700; 350 | 2,100 | 0.22 s | 23,000; 22,000 | 4,700 | 6.8 | 4.8; 1.3 |
+| 144 to 180 | 8,200 | 7,800 | 13,600; 550 | 180 | 0.07 s | 14,000; 13,000 | 180 | 8.6 | 3.6; 2.6 |
+| 216 to 300 | 370 | 18 | 370; 2 | 0 | 0.03 s | 390; 390 | 0 | 17 | 0.6; 7.0 |
+
+Over 12 s, a line carried at most 265 Mbit/s in and 340 out. These are profiles of 10 s on node 6, and as before the last three rows are not further shares.
+
+| From | 15 s | 45 s | 100 s | 150 s |
+|---|---|---|---|---|
+| Cores | 4.4 | 4.6 | 4.9 | 3.4 |
+| Handshakes | 22% | 20% | 17% | 19% |
+| Its own reads | 16% | 18% | 28% | 19% |
+| Signing other nodes' reads | 6% | 15% | 18% | 20% |
+| Collecting garbage | 5% | 7% | 5% | 4% |
+| Accepting, HTTP and closing | 11% | 11% | 11% | 11% |
+| Checking syncs and hand-ins | 15% | 11% | 11% | 14% |
+| Applying, saving and indexing | 17% | 11% | 3% | 4% |
+| Checkpoints | 0% | 0% | 2% | 0% |
+| Consensus and the links | 5% | 6% | 3% | 4% |
+| Cores on look-ups | 0.5 | 0.8 | 1.2 | 0.9 |
+| Cores on seeks in the index's database | 0.03 | 0.04 | 0.13 | 0.18 |
+| Callers' reads in line for a look-up | 60 or fewer | 774 | 642 | 60 or fewer |
+
+The line for look-ups is no longer a limit. A read took a fifth as long as in the third run, or less.
+
+### What limits the fourth run
+
+1. **Five honest nodes fall about three seconds behind the first wave.** They used 4.5 to 4.9 cores each, and the tunnel 0.8, which left 1.0 to 1.5 idle. Syncs ordered were 6,500 behind the devices that had come at 30 s, and 30,000 behind from 48 to 60 s. They had caught up by 66 s.
+   Every honest listen queue began to overflow between 36 and 39 s, and went on until 108 s or later. We infer that dropped packets, and visits to the dead node and the liar, make the long waits. The report does not give waits by time or by node.
+2. **Most of that backlog grew during a checkpoint,** from 36 to 45 s, when syncs fell to 6,900 a second. Returns were rising then too, so we cannot part the two causes.
+3. **Returns still take much of the nodes' time, and many are put off again.** From 36 to 60 s the nodes answered 13,000 reads a second for 7,700 syncs, and put off 10,500 of those readers. Reads and handshakes were over half of a node's time.
+   Only 8% of the first wave settled in one visit, and no vendor did. Of all spends, 98% were confirmed by 120 s, so late settling is mostly the wait to come back and be told.
+4. **The door is full between the waves,** with about 6,200 files open from 78 to 114 s, and rural refills must pass it. At 100 s over half of the connections on nodes 0 and 6 were waiting for their caller's next request.
+   From 78 to 120 s the nodes also ordered 172,000 more syncs than there were new devices. We take those for second refills after income, but no metric says so.
+5. **A node that is starting takes callers whom it cannot serve.** Node 3 accepted 2,200 to 6,100 connections a second from 90 s, and answered no read until about 132 s.
+
+Memory and the lines were not limits. The liar reached 7.0 GiB.
+
+### Mistakes and open questions in the fourth run
+
+- **We had not looked at reads that are refused as `stale_height`.** There were 6,800 a second from 12 to 24 s, and 6,600 from 144 to 180 s, which is nearly one for each new device. There were almost none from 36 to 78 s. The third run had about one for each device too, but only when it was quiet. We do not know the cause or the cost, and the timeline leaves them out.
+- **We did not count the payees who hung up.** Returns outnumber put-offs by 815,000, where the two were about equal in the third run. That is probably their number.
