@@ -215,7 +215,7 @@ func TestLong_ABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
 		stall.Press("Scan again")
 	}
 	stall.Press("Back", "Back")
-	if n := stall.Eval(`() => document.querySelectorAll("a.row").length`); n != "1" {
+	if n := stall.Eval(`() => document.querySelectorAll("a.row:not([href$=parcels])").length`); n != "1" {
 		t.Errorf("the wallet kept %s receipts:\n%s", n, stall.Text())
 	}
 }
