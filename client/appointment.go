@@ -43,6 +43,14 @@ type Appointment struct {
 // PutOff reports whether the nodes had no room for the device's receipts. Otherwise it has handed them in, and they have yet to settle.
 func (a *Appointment) PutOff() bool { return a != nil && a.putOffs > 0 }
 
+// heldUntil is when the device must be back at the latest, if all the nodes that put it off may be liars.
+func (a *Appointment) heldUntil() time.Time {
+	if len(a.deniers) == 1 {
+		return a.first.Add(firstHold)
+	}
+	return a.first.Add(liarsHold)
+}
+
 // appoint plans the visit after one that began at some time.
 func (c *Client) appoint(x *exchange, began time.Time) (*Appointment, time.Duration) {
 	if x.Waiting == 0 {
@@ -57,11 +65,8 @@ func (c *Client) appoint(x *exchange, began time.Time) (*Appointment, time.Durat
 		}
 		longest := min(firstLongestAway<<min(a.putOffs, 2)+a.crowd, LongestRushWait)
 		if !x.isShortOfRoom() {
-			hold := liarsHold
-			if a.avoided = c.avoidedSince(began); len(a.deniers) == 1 {
-				hold = firstHold
-			}
-			longest = min(longest, max(hold-time.Since(a.first), 2*leastAway))
+			a.avoided = c.avoidedSince(began)
+			longest = min(longest, max(time.Until(a.heldUntil()), 2*leastAway))
 		}
 		if a.putOffs++; x.room.ComeBack > longest {
 			wait = c.between(longest*3/4, longest)

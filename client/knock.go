@@ -17,21 +17,28 @@ const (
 	// A device waits for about knockLasts beyond two handshakes. It is then back in knockAgain, which is sooner than it would
 	// have passed a silent node, or in about knockLater once more than f nodes have kept it waiting.
 	knockLasts, knockAgain, knockLater = time.Second, 4 * time.Second, 24 * time.Second
-	// From longestKnocking after its first visit, it queues like any other.
+	// From longestKnocking after its first visit, it queues like any other. It does so sooner if only liars may have put it off.
 	longestKnocking = 3 * time.Minute
 )
 
 // knock returns a later appointment if the device should give way to others. Otherwise any node that has let it in is asked first.
 func (c *Client) knock(ctx context.Context, d *device.Device, p Plan) *Appointment {
 	last, usual := p.Keeps, c.usualHandshake()
-	if !last.PutOff() || !last.great || time.Since(last.first) > longestKnocking || p.Why >= ForNews || usual == 0 {
+	if !last.PutOff() || !last.great || p.Why >= ForNews || usual == 0 {
 		return nil
 	} else if status, err := d.Status(); err != nil || !last.refill.stands(time.Now(), status) {
 		return nil
 	}
 	committee := c.Roster().Committee()
+	until := last.first.Add(longestKnocking)
+	if len(last.deniers) <= committee.F() {
+		until = last.heldUntil().Add(-knockAgain)
+	}
+	if !time.Now().Before(until) {
+		return nil
+	}
 	node := committee.Nodes[c.rank(committee)[0]]
-	briefly, hangUp := context.WithTimeout(ctx, 2*usual+c.between(knockLasts/2, knockLasts*3/2))
+	briefly, hangUp := context.WithTimeout(ctx, min(2*usual+c.between(knockLasts/2, knockLasts*3/2), time.Until(until)))
 	defer hangUp()
 	if _, err := c.transport.Connect(briefly, node); err == nil {
 		c.stayWith(node)
@@ -46,6 +53,6 @@ func (c *Client) knock(ctx context.Context, d *device.Device, p Plan) *Appointme
 	} else {
 		next.avoided = append(slices.Clone(last.avoided), node.Key)
 	}
-	next.at = time.Now().Add(wait)
+	next.at = time.Now().Add(min(wait, max(time.Until(until), leastAway)))
 	return &next
 }

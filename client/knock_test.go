@@ -11,7 +11,6 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -45,20 +44,29 @@ func (d *doorway) keep(p Plan) Exchanged {
 func longQueues(int) time.Duration { return 5 * time.Second }
 
 func TestInAGreatCrowdAPayeeLeavesTheQueuesToRefillsButNotForEver(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		d, keeps := newDoorway(n, 300, longQueues)
-		began, knocks := time.Now(), 0
-		r := d.keep(Plan{Keeps: keeps})
-		for ; !r.Refilled; r = d.keep(Plan{Keeps: r.Appointment}) {
-			knocks++
-			require.True(t, r.Appointment.PutOff() && r.ComeBack > 0)
-			require.EqualValues(t, knocks, d.dials.Load())
-			require.Zero(t, d.uploads())
-		}
-		require.Len(t, r.Paid, 2)
-		require.InDelta(t, 210, time.Since(began).Seconds(), 30)
-		require.Less(t, knocks, 12)
-	})
+	// For three minutes once an honest node has had no room, and otherwise for no longer than liars may hold it.
+	for denials, c := range map[int]struct{ settles, within float64 }{1: {55, 10}, 2: {85, 10}, 3: {210, 30}} {
+		simulate(t, func(t *testing.T, n *network) {
+			d := &doorway{outage: newShortage(n), queue: longQueues}
+			n.crowd(300)
+			began, knocks := time.Now(), 0
+			var keeps *Appointment
+			for range denials {
+				keeps = d.visit(keeps).Appointment
+			}
+			n.set(roomy, all...)
+			r := d.keep(Plan{Keeps: keeps})
+			for ; !r.Refilled; r = d.keep(Plan{Keeps: r.Appointment}) {
+				knocks++
+				require.True(t, r.Appointment.PutOff() && r.ComeBack > 0)
+				require.EqualValues(t, knocks, d.dials.Load())
+				require.Zero(t, d.uploads())
+			}
+			require.Len(t, r.Paid, 2)
+			require.InDelta(t, c.settles, time.Since(began).Seconds(), c.within, "after %d denials", denials)
+			require.True(t, knocks > 0 && knocks < 12, "it knocked %d times after %d denials", knocks, denials)
+		})
+	}
 }
 
 func TestAPayeeQueuesIfItNeedsARefillOrItsMemberWaitsOrTheCrowdIsSmall(t *testing.T) {
@@ -118,9 +126,6 @@ func TestASlowLineIsNotTakenForAGreatCrowd(t *testing.T) {
 }
 
 func TestInAGreatCrowdALiarHoldsAPayeeUpFor110SecondsAtMost(t *testing.T) {
-	if knownbug.Shown(t, 3811, "held the receipts up") {
-		return
-	}
 	simulate(t, func(t *testing.T, n *network) {
 		if held := heldByALiar(t, n, 300); held >= promisedDelay {
 			t.Fatalf("one liar held the receipts up for %v", held)

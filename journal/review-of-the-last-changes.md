@@ -4,7 +4,7 @@ A model that had not written them tried to break four things: giving way to refi
 
 ## Giving way to refills
 
-It found bugs [3810](bugs/3810-a-slow-line-passed-for-a-crowd.md) and [3813](bugs/3813-giving-way-reported-zeros.md), which are fixed, and [3811](bugs/3811-giving-way-outlasts-the-bound-on-liars.md), which is open. The older tests of liars cannot see 3811, since their handshakes are all quick.
+It found bugs [3810](bugs/3810-a-slow-line-passed-for-a-crowd.md) and [3813](bugs/3813-giving-way-reported-zeros.md), which are fixed, and [3811](bugs/3811-giving-way-outlasts-the-bound-on-liars.md), which was fixed later. The older tests of liars cannot see 3811, since their handshakes are all quick.
 
 These were only read:
 

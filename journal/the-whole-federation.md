@@ -363,3 +363,8 @@ Memory and the lines were not limits. The liar reached 7.0 GiB.
 
 - **We had not looked at reads that are refused as `stale_height`.** There were 6,800 a second from 12 to 24 s, and 6,600 from 144 to 180 s, which is nearly one for each new device. There were almost none from 36 to 78 s. The third run had about one for each device too, but only when it was quiet. We do not know the cause or the cost, and the timeline leaves them out.
 - **We did not count the payees who hung up.** Returns outnumber put-offs by 815,000, where the two were about equal in the third run. That is probably their number.
+
+## The question for the fifth run
+
+The fourth run's build broke the bound on liars ([bug 3811](bugs/3811-giving-way-outlasts-the-bound-on-liars.md)). With the fix, a payee must queue again after 51 s, and after 81 s, unless three nodes have put it off.
+**Do refills still go first, or does the jam of the third run come back?** One machine cannot say, since a tenth of the federation is over before those times. The seed is new, so this is also the table's second seed.

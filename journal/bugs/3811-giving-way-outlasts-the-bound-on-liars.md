@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: a model, in [the review of the last changes](../review-of-the-last-changes.md).
 
@@ -8,6 +8,9 @@ Found by: a model, in [the review of the last changes](../review-of-the-last-cha
 
 **Cause.** A device gives way to refills for three minutes, even if only one node has put it off.
 
-**Why it is open.** [This patch](3811-keep-the-holds.patch) gives way only within the 55 or 85 s that hold until f+1 nodes have had no room, and passes the test. But nearly every payee of a real crowd has met only one node when it first comes back, so we expect it to undo most of what giving way gains. It also fails `TestInAGreatCrowdAPayeeLeavesTheQueuesToRefillsButNotForEver`, which demands three minutes after one denial. The choice needs a run of the whole federation.
+**Fix.** Until f+1 nodes have had no room, a device gives way only within the 55 or 85 s by which it must be back. One function now gives that time, to the appointment and to giving way.
 
-**Test.** `TestInAGreatCrowdALiarHoldsAPayeeUpFor110SecondsAtMost`, in `client`, is expected to fail.
+**A mistake.** We first left this open, and wrote an exception into the promise. Nearly every payee of a real crowd has met only one node when it first comes back, so we expected the fix to undo most of what giving way gains. A promise comes before speed, so that was the wrong way round. [The federation's fifth run](../the-whole-federation.md) measures the cost.
+
+**Tests.** `TestInAGreatCrowdALiarHoldsAPayeeUpFor110SecondsAtMost`, in `client`, fails without the fix.
+`TestInAGreatCrowdAPayeeLeavesTheQueuesToRefillsButNotForEver` demanded three minutes of giving way after one denial, which was the bug itself. It now demands that after three denials, and the shorter times after one or two.
