@@ -154,6 +154,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it; liars that forge votes. |
 | [The last trials](the-last-trials.md) | Soaks, markets, planted bugs and fuzzers on version 2, and why a deserted round cannot halt a committee. |
 | [Tests that a newcomer can run](quick-tests.md) | Long tests have a prefix and a target of their own, so two cores run the rest in seven minutes. |
+| [What the whole test run caught](whole-test-runs.md) | Branches passed and merges failed, so run the tests of the documents and the browser before a merge. |
 | [Planting bugs](mutation-testing.md) | Compile every small bug into one binary, and read each that the tests miss. |
 | [Frozen data, and a second binary](frozen-data.md) | Keep old folders and list the constants, since an archive cannot show a raised bound. Test upgrades with a patch. |
 | [The upgrade, with browser wallets](upgrading-wallets.md) | The release's own committee and wallets move to this build under load, in Chromium. |

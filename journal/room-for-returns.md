@@ -117,7 +117,21 @@ A tenth of the federation fills one machine, half of it with the lab. There the 
 | 94b5dcb3 | 10.4; 15.5 | 47% | 38 | 97 | 49 |
 | 0c10d6da | 10.9; 17.4 | 50% | 38 | 97 | 78 |
 
-So that load is informed later than it was. Our guess is the devices with few receipts, which are no longer put off, and we did not test it.
+From these single runs we concluded that this load was informed later than before, and blamed the devices with few receipts, which are no longer put off. **That was a wrong guess: the rows follow the host's wait.**
+Three alternating runs with seed 5300404, each build under its own lab, show no such loss. e6c21ae5 is release 3.0.0 with the new measure, and it had the busier host.
+
+| | e6c21ae5 | 70fa703a |
+|---|---|---|
+| The wait, p99, s | 10.0, 6.7, 7.4 | 7.2, 7.7, 7.9 |
+| Informed, p99, s | 18.1, 8.9, 10.1 | 8.6, 9.5, 9.7 |
+| Settled, p99, s | 75, 75, 74 | 44, 43, 45 |
+| The last receipt, s | 51, 51, 51 | 34, 34, 37 |
+| Connections | 3.20, 2.76, 2.94 | 3.25, 3.27, 3.34 |
+| A node's CPU, s | 120, 116, 122 | 91, 90, 90 |
+| The host's wait, s | 26, 16, 120 | 7, 6, 6 |
+
+The whole burst with the two faults, at 70fa703a with seed 5200404, had a wait of 400 ms at the median and 1,096 at p99, and was informed in 1,247 ms. It settled in 0.73 s at the median and 116 s at p99, and its last receipt took 0.6 s.
+82% settled in one visit, with 2.08 connections each and 92,000 returns in all. A node used 724 s of CPU and 1.5 GiB, and no promise was broken.
 Three tenths of the burst with the two faults, at 0c10d6da, had a wait of 1,006 ms, settled in 0.72 s at the median and 39 s at p99, and made 1.66 connections.
 
 ## A lead
