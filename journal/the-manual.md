@@ -33,7 +33,7 @@ We chose the last, [Earlier versions](../docs/earlier-versions.md). A few old ru
 
 ## What it cost
 
-The manual grew, to 53,395 words. Plain sentences are longer than riddles, and little could be left out without dropping a rule or a limit. To shorten it, the product needs fewer cases.
+The manual grew, to 53,395 words. Plain sentences are longer than riddles, and little could be left out without dropping a rule or a limit. To shorten it, the product needs fewer cases. (That was a wrong guess: see [the second reading](#the-second-reading).)
 
 ## What the programs did wrong
 
@@ -44,3 +44,42 @@ None of these is mended yet, and none affects money.
 - `order approve` with the key of a steward who is being added says to fetch the handovers, which does not help.
 - `sync` on a device that was reported lost prints the same reason three times.
 - `audit` says "1 spends" and "1 certificates".
+
+## The second reading
+
+At d6857fc6, another model that had not written them followed the pages for members, stewards and operators again, and then cut them.
+
+It typed the README's tour and the commands for parcels, a bill, a standing order and the shop. In Chromium it made a sale with and without the committee, carried a parcel between two wallets, and opened each screen of the console. Codes were pasted, so no camera was used.
+It founded a ledger of seven processes with `init` and `join`, imported members, replaced a node and a steward, and kept a mirror. It then deleted every node, restored older backups, and recovered from the mirror with an accepted loss. Both payments were in the statement afterwards.
+It did not run systemd, Let's Encrypt, the containers, the proxies, the alerts or an upgrade between releases. `deploy/setup` was left to its test.
+
+| Page | What went wrong | Now |
+|---|---|---|
+| Wallet | Every step said "scan", and the README sends people here from one computer. The button *Pay anyway* does not have that name. | It names *Copy as text* and *Paste or type*. |
+| Parcels | The carrier "needs the charter", and nothing said where to get it. The wallet's steps were on another page. | It says that every device's folder has one, and begins with the wallet. |
+| Shop | After the tour, `phone` has 5.00 left, so the bill of 9.00 failed with `over_grant`. | `tablet` pays it. |
+| Operations | Run as the node's user, `vouch` and `backup` fail in a folder that root owns. | The first screen says what that user must be able to write. |
+| Operations | `charter.json.handovers` has the mode 0600, so the mirror's user cannot read a plain copy. The mirror says nothing of that. | The step gives the mode. |
+| Operations | `status` fails for the first four operators, and restored nodes say `catching_up` where the page led one to expect `no_quorum`. The order warns of a loss although the mirror has every block. | The page says all three. |
+| Changelog | Steps that break Go programs or need the new alerts were among the features. One change stood twice. | Every step is under *Upgrading*, by who must take it. |
+
+### What was cut
+
+The first reading concluded that nothing could be left out. But much of it stood twice. We put every command's `--help` beside the pages, and cut what it, an error's own message, the rules of money, the limits or SECURITY.md already said. The changelog lost its lists of fixed bugs, which are in [the list of bugs](bugs.md), and kept its upgrade steps.
+
+| Page | Words before | After |
+|---|---|---|
+| `CHANGELOG.md` | 7599 | 4026 |
+| `wallet.md` | 2494 | 1736 |
+| `operations.md` | 6632 | 5184 |
+| `cli.md` | 4734 | 3630 |
+| `business.md` | 1904 | 1318 |
+| `shop.md` | 1672 | 1289 |
+| `console.md` | 768 | 541 |
+| `parcels.md` | 768 | 615 |
+| `storage.md` | 1533 | 1079 |
+| `glossary.md` | 1285 | 1027 |
+| `for-the-board.md` | 1270 | 933 |
+| All | 30659 | 21378 |
+
+The first draft cut too much. Read against checks/PROMISES.md, it had lost about fifteen clauses that are promises, such as that a node with a full disk comes back once there is room. We put those back. Compare any later cut with that list too.
