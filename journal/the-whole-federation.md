@@ -368,3 +368,61 @@ Memory and the lines were not limits. The liar reached 7.0 GiB.
 
 The fourth run's build broke the bound on liars ([bug 3811](bugs/3811-giving-way-outlasts-the-bound-on-liars.md)). With the fix, a payee must queue again after 51 s, and after 81 s, unless three nodes have put it off.
 **Do refills still go first, or does the jam of the third run come back?** One machine cannot say, since a tenth of the federation is over before those times. The seed is new, so this is also the table's second seed.
+
+## The fifth run jammed again
+
+The build is 22b7b423, and the seed is 5400101. It took 59 core-hours. Node 3 lost power at 29 s, was started at 90 s, and was not voting until 219 s. Node 5 lied as before.
+
+**Refills no longer go first. The jam came back, and lasted until about 205 s. Every promise is kept, but all four times are missed.** Every sync finished, all 43.1 million receipts settled, and no spend was refused.
+The machines were also slower, so this run does not show how much of the loss is the fix's.
+
+| | Target | This run | The fourth run |
+|---|---|---|---|
+| Informed, p99 | 5 s | **87 s** (the median is 7.0 s, and the longest 282 s) | 14.5 s (1.4 s) |
+| Every vendor informed | 15 s | **123 s** | 21.5 s |
+| All of a device's receipts settled, p99 | 120 s | **217 s** (the median is 58 s) | 156 s (8.5 s) |
+| The last receipt, after the end | 30 s | **57 s** | 5.5 s |
+| An honest node's memory | 8 GiB | 5.8 GiB | 5.7 GiB |
+| Promises | all | all | all |
+
+| Who | Devices | The wait: median; p99 | Informed: median; p99 | Settled: median; p99 | In one visit | Returns; connections, each |
+|---|---|---|---|---|---|---|
+| The first wave | 499,113 | 2.9; 74 s | 3.2; 79 s | 112; 235 s | 8% | 3.6; 11.1 |
+| The second wave | 401,065 | 12.8; 71 s | 13.4; 72 s | 14.7; 74 s | 96% | 0.08; 4.2 |
+| Rural devices | 100,405 | 5.3; 156 s | 6.2; 158 s | 12.6; 215 s | 82% | 0.4; 4.4 |
+| Vendors | 200 | 3.0; 58 s | 3.5; 66 s | 203; 257 s | 0% | 6.9; 18.3 |
+
+The timeline's rates are for each second, with the fourth run's in brackets. Its last column, and every figure below about when a device came, is from the records of 3 of the 18 machines with devices. Their p99 is 91 s.
+
+| Seconds | Syncs | Reads answered | Connections: dialled; accepted | Packets dropped | Devices with no refill yet, at the end |
+|---|---|---|---|---|---|
+| 12 to 24 | 8,400 (8,700) | 9,000 (10,200) | 20,000; 17,000 | 5,500 | 20,000 |
+| 36 to 51, with node 3 off | 7,100 (7,300) | 9,200 (12,500) | 37,000; 15,000 | 59,000 | 55,000 |
+| 51 to 66, when payees begin to queue | 6,000 (8,300) | 8,800 (13,700) | 51,000; 12,000 | 203,000 | 53,000 |
+| 78 to 120, between the waves | 1,500 (4,200) | 12,000 (17,200) | 43,000; 16,000 | 247,000 | 17,000 |
+| 120 to 144, with the second wave | 3,600 (7,000) | 12,500 (18,700) | 44,000; 15,000 | 290,000 | 119,000 |
+| 144 to 180 | 5,800 (8,200) | 12,400 (13,600) | 44,000; 19,000 | 269,000 | 172,000 |
+| 180 to 216 | 5,800 (1,200) | 12,500 (1,500) | 13,000; 14,000 | 95,000 | 8,000 |
+
+### What spoils the fifth run's times
+
+- **The host took 1.1 cores from node 6 until 216 s,** against 0.3 in the fourth run, and 0.2 or 0.3 from nodes 0, 1, 2 and 4. It took about 3.6 from node 3 while that loaded its checkpoint. With one node off and one slow on purpose, a quick quorum needs node 6.
+  The node's code had not changed. Yet from 12 to 24 s, before the fix can act, a command took 720 ms where it had taken 390. Node 1's checkpoints in the set-up took a quarter longer too.
+- **504,000 actions found the lab full,** so the nodes met a smaller crowd than real devices would make. The lab's processes waited 1.9 times as long as they ran.
+
+### What limits the fifth run
+
+1. **Returns fill the listen queues, and refills wait among them.** From 90 to 120 s some 20,000 devices had no refill. Only 620 a second got one, while the nodes answered 12,600 reads a second and had about one core idle each.
+   At 100 s node 0 had 4,271 reads in line for a look-up. The second wave, which met its targets in the fourth run, came into that jam.
+2. **The first wave was falling behind before any payee had to queue.** Devices that came before node 3 lost power were informed in 7.8 s at p99. The backlog grew from 33,000 at 42 s to 85,000 at 60 s.
+   Node 6 spent just those 20 s on a checkpoint, so we cannot part that from the fix.
+3. **A node that is starting holds its callers.** It has 6,144 places, and begins 500 handshakes a second ([bug 205](bugs/205-a-stranger-in-the-queue.md)), so a refusal takes about 12 s by arithmetic. Node 3's places were full throughout, and its listen queue until 144 s.
+   It accepted 554,000 connections, an eighth of all that were dialled meanwhile, and told 44,000 that it was `unavailable`. The rest hung up or were closed, and no metric says which.
+   That explains little of the miss. A held device joins another queue after a second or so, and if every wait had ended at 90 s, p99 would still be 38 s. The records do not name nodes, so we cannot give its share of the rest.
+   Its absence probably cost more. It took 39 s to replay and 88 s to catch up, against 17 and 21, so five honest nodes served the second wave. We do not know why it caught up so slowly, with cores idle.
+4. **The slowest devices outlast the jam.** Of the slowest 1%, 59% were refilled after 210 s. We infer that they were resting after being turned away, and [shorter rests have done worse](storms.md).
+
+### Mistakes in the fifth run
+
+- **We changed the build, the seed and the machines at once.** Only the fourth run's build on the same machines could have priced the fix.
+- **We had said that the report cannot give waits by time.** The records can, and we did not keep the fourth run's.
