@@ -426,3 +426,8 @@ The timeline's rates are for each second, with the fourth run's in brackets. Its
 
 - **We changed the build, the seed and the machines at once.** Only the fourth run's build on the same machines could have priced the fix.
 - **We had said that the report cannot give waits by time.** The records can, and we did not keep the fourth run's.
+
+## The question for the sixth run
+
+The fifth run changed the build, the seed and the machines at once. **What does keeping the bound on liars cost, on the same machines and with the same seed?**
+So this run plays the federation twice on one set of machines: with d6857fc6, which gives way for three minutes, and with 22b7b423, which keeps the bound. The nodes' code is the same in both.
