@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
@@ -62,4 +63,30 @@ func TestAParcelsOwnReplyDoesNotEndAGrantThatTheLedgerDated(t *testing.T) {
 	after := m.reopened().stands()
 	require.EqualValues(t, 1000, after.Remaining)
 	require.WithinDuration(t, won.Add(14*aDay), after.Expires, time.Minute)
+}
+
+// lag has the device take in an answer long after it was given, so that its estimate of the ledger's time is behind by as much.
+func (m member) lag(by time.Duration) {
+	answer := m.n.Confirm(fixture.Must(m.Ask(0)).Command)
+	m.n.Pass(by)
+	fixture.Must(m.Adopt(answer))
+}
+
+// See bug 3980.
+func TestAForgottenRequestsGrantEndsWithTheLedgersThoughTheDevicesEstimateLags(t *testing.T) {
+	for _, lag := range []time.Duration{2 * time.Hour, 3 * aDay} {
+		for _, ahead := range []time.Duration{0, 30 * time.Second} {
+			n := newNetwork(t)
+			m := n.villager(1000).withConfig(func(c *device.Config) { c.Now = func() time.Time { return n.Now().Add(ahead) } })
+			n.Pass(time.Minute)
+			m.lag(lag)
+			old, newer := m.pack(), m.pack()
+			m.tryInVain()
+			won := n.Now()
+			n.carry(newer)
+			reply := n.carry(old)[0]
+			n.Pass(5 * aDay)
+			require.WithinDuration(t, won.Add(14*aDay), m.open(reply).Synced.Expires, time.Minute)
+		}
+	}
 }

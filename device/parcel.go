@@ -38,6 +38,15 @@ func (p *Dispatch) Date() protocol.Time {
 	return max(p.At, 0)
 }
 
+// latestDate is no earlier than the ledger's time when the offers were made, if either the clock or the estimate was right.
+// The estimate may lag by days, so the clock is passed over only if the time of their answer shows that it was fast.
+func (p *Dispatch) latestDate(answered protocol.Time) protocol.Time {
+	if p.At >= answered.Add(minLag) {
+		return p.LedgerTime
+	}
+	return max(p.LedgerTime, p.At)
+}
+
 // OfferAll offers the log a segment at a time, until about room bytes are used. Its last offers, of which there are asks, all
 // have the last of those segments, and each has a new request if the log ends there. Like Ask, it leaves the device able to pay all that it could.
 // Unless its member has set what it carries, it asks for at least need.
@@ -100,7 +109,7 @@ func (d *Device) AdoptCarried(f *protocol.Confirmation, sent Dispatch) (Status, 
 			slot, other := d.request(s.Granted), asked
 			var later protocol.Period
 			if !carried { // It has forgotten that request, which may be weeks from the dispatch. The ledger's dates say how far.
-				later = min(protocol.Period(s.Expires.Add(-s.Lifetime)-max(sent.LedgerTime, sent.Date())), d.since(sent.At, sent.Up))
+				later = min(protocol.Period(s.Expires.Add(-s.Lifetime)-sent.latestDate(f.Outcome.Time)), d.since(sent.At, sent.Up))
 			}
 			asked = request{Number: s.Granted, At: sent.At.Add(later), Up: Uptime{sent.Up.Boot, sent.Up.Since + later}}
 			*slot = asked
