@@ -166,6 +166,9 @@ func TestFormatsMatchTheGoldenVectors(t *testing.T) {
 		now.Hex["receipt"], now.Hex["hand_in"] = hex.EncodeToString(receipt.Encode()), hex.EncodeToString(log.HandIn(0, 4))
 		now.Hex["typed_hand_in"] = hex.EncodeToString(typedLog().HandIn(0, 4))
 		now.Hex["signed_hand_in"] = hex.EncodeToString(relayedLog().HandIn(0, 12))
+		for name, b := range sealedParcelVectors() {
+			now.Hex[name] = hex.EncodeToString(b)
+		}
 		text, _ := json.MarshalIndent(now, "", "  ")
 		if err := os.WriteFile(vectorsFile, append(text, '\n'), 0o644); err != nil {
 			t.Fatal(err)
