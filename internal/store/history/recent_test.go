@@ -180,3 +180,28 @@ func TestNewsIsNotMissedWhenAWholeIndexReplacesARecentOne(t *testing.T) {
 	p := newPair(t, 6, vfs.NewMem(), DefaultGeneration)
 	require.False(t, p.whole.Touched(p.recent.Mark(), p.whole.Mark(), func(protocol.AccountID) {}), "the lobby must look at every guest")
 }
+
+// Each posting has a generation of its own, so the second generation starts just where a walk backward has its lowest.
+func TestAStatementReachesAnIndexsFirstPostingThoughAGenerationEndsThere(t *testing.T) {
+	const heights = 6
+	m := &model{statements: map[protocol.AccountID][]protocol.Line{}}
+	for height := uint64(1); height <= heights; height++ {
+		p := protocol.Posting{Height: height, Time: protocol.Time(height * 1000), Account: apart}
+		m.lend(&p, 5)
+		m.blocks = append(m.blocks, []protocol.Posting{p})
+	}
+	for _, after := range []uint64{0, 2} {
+		x := m.open(t, vfs.NewMem(), DefaultGeneration)
+		defer x.Close()
+		if after > 0 {
+			require.NoError(t, x.BeginAfter(after))
+		}
+		for height := after + 1; height <= heights; height++ {
+			postings := m.blocks[height-1]
+			require.NoError(t, errors.Join(x.Add(blockOf(height, postings, true), postings), x.Flush()))
+		}
+		require.Len(t, x.shelves, int(heights-after))
+		q := protocol.Query{Height: heights, Account: apart, Newest: true, Since: after}
+		require.Equal(t, m.statement(q)[:heights-after], fixture.Must(readStatement(q, x)))
+	}
+}
