@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"strings"
+	"unicode"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/table"
@@ -118,7 +119,11 @@ func (r Report) WriteCSV(w io.Writer) error {
 func Find(ctx context.Context, reader client.Reader, q protocol.Query) iter.Seq2[protocol.AccountView, error] {
 	id, err := protocol.ParseAccount(q.Search)
 	if err != nil {
-		return reader.Accounts(ctx, q)
+		joined := q // The old number A17 may be typed as A-17, which the nodes take for another.
+		if joined.Search = strings.Join(strings.FieldsFunc(q.Search, isSeparator), ""); joined.Search == q.Search || !strings.ContainsAny(q.Search, "0123456789") {
+			return reader.Accounts(ctx, q)
+		}
+		return union(reader.Accounts(ctx, q), reader.Accounts(ctx, joined))
 	}
 	return func(yield func(protocol.AccountView, error) bool) {
 		if account, err := reader.Account(ctx, id); err == nil && !yield(*account, nil) {
@@ -131,6 +136,30 @@ func Find(ctx context.Context, reader client.Reader, q protocol.Query) iter.Seq2
 			if (err != nil || account.Account != id) && !yield(account, err) {
 				return
 			}
+		}
+	}
+}
+
+func isSeparator(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }
+
+// union yields the accounts of two lists, which are in order, once each and in order. It ends at the first error.
+func union(a, b iter.Seq2[protocol.AccountView, error]) iter.Seq2[protocol.AccountView, error] {
+	return func(yield func(protocol.AccountView, error) bool) {
+		next, stop := iter.Pull2(b)
+		defer stop()
+		other, otherErr, more := next()
+		for account, err := range a {
+			for ; err == nil && more && otherErr == nil && other.Account <= account.Account; other, otherErr, more = next() {
+				if other.Account < account.Account && !yield(other, nil) {
+					return
+				}
+			}
+			if err = cmp.Or(err, otherErr); !yield(account, err) || err != nil {
+				return
+			}
+		}
+		for more && yield(other, otherErr) && otherErr == nil {
+			other, otherErr, more = next()
 		}
 	}
 }
