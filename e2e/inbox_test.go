@@ -123,8 +123,9 @@ func TestLong_ProposalsAreWithdrawnSignedOfflineAndEndWithTheirStewards(t *testi
 	w.do("charter keygen --name dara --key dara.key --card dara.json")
 	change := w.do("steward change %s --remove ben --add dara.json --propose", asAda).Proposal
 	w.equal("with no countersignature", w.do("order approve STEWARD %s", change).State, "waiting")
+	w.says(w.refused("not_allowed", "order approve CHARTER --key dara.key %s", change).Message, "--save FILE", "order sign")
 	w.do("order list STEWARD %s --save change.json", change)
-	w.do("order sign CHARTER --key dara.key change.json")
+	w.says(w.text("order sign CHARTER --key dara.key change.json"), "Countersigned by dara.")
 	w.equal("countersigned", w.do("order propose STEWARD change.json").State, "done")
 	w.stands(change, "done")
 	w.stands(members, "done")

@@ -30,8 +30,9 @@ type audited struct {
 }
 
 func (r audited) Text(w io.Writer) {
-	spends := strings.TrimSpace(fmt.Sprintf("%d spends %s", r.Spends, r.Days))
-	fmt.Fprintf(w, "Replayed %d blocks with %s; %d certificates prove them up to block %d.\n", max(r.Height, r.Opening)-r.Opening, spends, r.Certificates, r.Certified)
+	spends := strings.TrimSpace(fmt.Sprintf("%s %s", cli.Counted(r.Spends, "spend"), r.Days))
+	fmt.Fprintf(w, "Replayed %s with %s, proved up to block %d by %s.\n",
+		cli.Counted(max(r.Height, r.Opening)-r.Opening, "block"), spends, r.Certified, cli.Counted(r.Certificates, "certificate"))
 	if !r.OK {
 		return
 	}

@@ -36,10 +36,30 @@ member's wallet under it.`,
 }
 
 type siteWritten struct {
-	Dir string `json:"dir"`
+	Dir     string `json:"dir"`
+	Warning string `json:"warning,omitempty"`
 }
 
-func (s siteWritten) Text(w io.Writer) { fmt.Fprintf(w, "wrote the site to %s\n", s.Dir) }
+func (s siteWritten) Text(w io.Writer) {
+	if fmt.Fprintf(w, "wrote the site to %s\n", s.Dir); s.Warning != "" {
+		fmt.Fprintf(w, "WARNING: %s.\n", s.Warning)
+	}
+}
+
+// webWarning says if too few nodes serve browsers.
+func webWarning(c *protocol.Committee) string {
+	serving := 0
+	for _, node := range c.Nodes {
+		if node.Web != "" {
+			serving++
+		}
+	}
+	if serving >= c.Quorum() {
+		return ""
+	}
+	return fmt.Sprintf("the committee has web addresses for %d of its %d nodes, and the wallet and the console need %d; "+
+		"give more nodes one with `tallyline committee change`, and then write the site again", serving, len(c.Nodes), c.Quorum())
+}
 
 func writeSite(charterFile, out string) (cli.Result, error) {
 	roster, err := cli.ReadCharter(charterFile)
@@ -53,7 +73,7 @@ func writeSite(charterFile, out string) (cli.Result, error) {
 	if err := site.Write(out); err != nil {
 		return nil, err
 	}
-	return siteWritten{out}, nil
+	return siteWritten{out, webWarning(roster.Committee())}, nil
 }
 
 // serveSite serves the apps until the listener is closed, and returns the link

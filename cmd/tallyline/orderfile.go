@@ -101,6 +101,15 @@ func printNumbersAsOf(w io.Writer, orders steward.Orders) {
 	}
 }
 
+func printSigners(w io.Writer, s steward.Signatures) {
+	if len(s.SignedBy) > 0 {
+		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(s.SignedBy, ", "))
+	}
+	if len(s.CountersignedBy) > 0 {
+		fmt.Fprintf(w, "Countersigned by %s.\n", strings.Join(s.CountersignedBy, ", "))
+	}
+}
+
 func (s orderSummary) Text(w io.Writer) {
 	until, next := when(s.Expires.Std()), "`tallyline order submit`"
 	if s.orders[0].Action.Kind == protocol.Recover {
@@ -130,9 +139,7 @@ func (s orderSummary) Text(w io.Writer) {
 	if s.Warning != "" {
 		fmt.Fprintf(w, "WARNING: %s.\n", s.Warning)
 	}
-	if len(s.SignedBy) > 0 {
-		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(s.SignedBy, ", "))
-	}
+	printSigners(w, s.Signatures)
 	if len(s.Awaited) > 0 {
 		fmt.Fprintf(w, "It must be countersigned by %s.\n", strings.Join(s.Awaited, ", "))
 	}

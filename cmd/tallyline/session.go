@@ -293,8 +293,9 @@ func (s *session) checkStewards() error {
 		case isClerk && mayBeClerk:
 			s.clerk = &in.Clerk
 			return nil
-		case isClerk || protocol.CodeOf(err) == protocol.NotAllowed:
-			return check()
+		case isClerk || protocol.CodeOf(err) == protocol.NotAllowed: // The committee has answered, so it would not help to fetch anything.
+			return cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of this ledger; a steward who is being added countersigns a file instead: "+
+				"a present steward writes it with `tallyline order list PROPOSAL --save FILE`, and the new one signs it with `tallyline order sign`", s.flags.stewards[i])
 		default:
 			return fmt.Errorf("%s is no steward's key that this machine knows of, and the committee has not said whether it is one now: %w",
 				s.flags.stewards[i], cmp.Or(err, protocol.Unavailable.Err()))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -179,10 +180,14 @@ func (r syncResult) Text(w io.Writer) {
 	if r.Confirmed > 0 {
 		fmt.Fprintf(w, "Confirmed up to entry %d. ", r.Confirmed)
 	}
-	fmt.Fprintln(w, r.grant())
+	if r.Stopped != protocol.OK && slices.ContainsFunc(r.Notices, func(n device.Notice) bool { return n.Kind == device.DeviceStopped && n.Why == r.Stopped }) {
+		fmt.Fprintln(w, "This device pays no more.") // The notice follows, and says why.
+	} else {
+		fmt.Fprintln(w, r.grant())
+	}
 	if r.Refusal == protocol.NoCredit && r.tiedUp > 0 {
 		fmt.Fprintf(w, "No refill: %s is tied up on devices that are lost or expired; `tallyline balance` says how it comes back.\n", r.tiedUp)
-	} else if r.Refusal != protocol.OK {
+	} else if r.Refusal != protocol.OK && r.Refusal != r.Stopped {
 		fmt.Fprintf(w, "No refill: %v.\n", r.Refusal.Err())
 	}
 	var sum protocol.Amount

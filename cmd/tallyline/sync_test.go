@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -54,4 +56,24 @@ func TestSyncWaitOutlastsItsTimeoutAndReportsWhatEveryVisitLearnt(t *testing.T) 
 		r := fixture.Must(s.waitForRoom(first))
 		require.Equal(t, []int{2, 2, 1, 0}, []int{len(r.Paid), len(r.Bills), r.HandedIn, r.Waiting})
 	})
+}
+
+func TestALostDevicesSyncGivesItsReasonOnce(t *testing.T) {
+	c := ledgertest.New(t)
+	nodes := client.New(c.Roster(), clienttest.Nodes{Committee: c}, client.Options{})
+	id := device.Identity{Key: ledgertest.NewKey()}
+	id.Account, id.Device = c.Open(100_00, id.Key)
+	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Roster(), Now: c.Now}, id))
+	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device})
+	cmd := syncCommand()
+	require.NoError(t, cmd.Flags().Set("device", t.TempDir()))
+	for range 2 { // before and after its notice has been seen
+		var said strings.Builder
+		synced := fixture.Must(nodes.Sync(t.Context(), d, 0))
+		syncResultOf(cmd, member.Account{Device: d}, client.Exchanged{Synced: synced}, nil, false).Text(&said)
+		cmd.SetErr(&said)
+		tell(cmd, d)
+		require.Equal(t, 1, strings.Count(said.String(), "reported lost"), said.String())
+		require.NoError(t, d.Seen(noticesOf(d).Notices))
+	}
 }

@@ -37,12 +37,7 @@ func money(amount protocol.Amount) string { return fmt.Sprintf("%10s", amount) }
 
 func when(t time.Time) string { return t.Local().Format("2006-01-02 15:04") }
 
-func counted[N int | uint64](n N, noun string) string {
-	if n == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", n, noun)
-}
+func counted[N int | uint64](n N, noun string) string { return cli.Counted(n, noun) }
 
 func accountName(account protocol.AccountID) string {
 	if account == protocol.Reserve {

@@ -133,6 +133,14 @@ func writeAnswer(w io.Writer, cmd *cobra.Command, v any) error {
 	return err
 }
 
+// Counted gives a number with its noun, whose plural must end in a plain s.
+func Counted[N int | uint64](n N, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
 // Group makes a command that only holds others.
 func Group(name, short string, commands ...*cobra.Command) *cobra.Command {
 	group := &cobra.Command{Use: name, Short: short, SuggestionsMinimumDistance: 2}

@@ -242,6 +242,8 @@ func (orders Orders) SignedBy(key protocol.PublicKey) bool {
 // Signatures says who has signed orders, and who still must.
 type Signatures struct {
 	SignedBy []string `json:"signed_by"`
+	// CountersignedBy has the new stewards who have signed. They do not count towards the threshold.
+	CountersignedBy []string `json:"countersigned_by,omitempty"`
 	// Missing counts the signatures that the orders lack, with those of the new stewards who are Awaited.
 	Missing int      `json:"signatures_missing"`
 	Awaited []string `json:"countersignatures_missing,omitempty"`
@@ -272,7 +274,9 @@ func (orders Orders) Signatures(roster *protocol.Roster) Signatures {
 		}
 	}
 	for _, newcomer := range orders.Newcomers(roster) {
-		if !orders.SignedBy(newcomer.Key) {
+		if orders.SignedBy(newcomer.Key) {
+			s.CountersignedBy = append(s.CountersignedBy, newcomer.Name)
+		} else {
 			s.Awaited = append(s.Awaited, newcomer.Name)
 		}
 	}
