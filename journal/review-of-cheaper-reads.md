@@ -20,7 +20,7 @@ The first four rows were tests written for the review, and are not kept.
 | Mixed committees and old devices | The upgrade story from each release, on seed 1799564861, with the fix of bug 3770. |
 | The long tests | Those of `client`, `internal/ledger` and `lab/sim`. `protocol` has none. |
 
-We moved each of the index's three new bounds by one. Its tests of statements caught two. They missed `s.start <= w.low`, which matters only if a generation ends exactly at a walk's lowest posting.
+We moved each of the index's three new bounds by one. Its tests of statements caught two. They missed `s.start <= w.low`, which matters only if a generation ends exactly at a walk's lowest posting. `TestAStatementReachesAnIndexsFirstPostingThoughAGenerationEndsThere` now catches it.
 
 These were only read:
 - A batch's message has a tag of its own, and leaves and branches begin with different bytes. So neither passes for the other, or for another message.

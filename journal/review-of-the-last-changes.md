@@ -32,7 +32,7 @@ The two fixes that were merged left [bug 3812](bugs/3812-a-parcels-own-reply-end
 
 We played 300 random orders of 30 steps that packed, forgot, waited, delivered and opened, with a right clock. No grant outlived the ledger's by a minute. Those orders did not find 3812, so they are weak evidence.
 
-By reading, a grant can outlive the ledger's if the device's estimate of the ledger's time lags, and is over an hour from its clock. The clock itself may be right. The escrow still backs such payments, and docs/money.md says that a device errs towards paying, so no money is at risk.
+By reading, a grant can outlive the ledger's if the device's estimate of the ledger's time lags, and is over an hour from its clock. The clock itself may be right. The escrow still backs such payments, and docs/money.md says that a device errs towards paying, so no money is at risk. That was real, and is now fixed as [bug 3980](bugs/3980-a-lagging-estimate-lengthened-a-grant.md).
 
 Promise P5 says that a grant counts from no later than its request. That is untrue of a forgotten request, which counts from when the ledger granted it, and so of a grant that renews that one. docs/protocol.md has the true rule.
 

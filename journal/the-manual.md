@@ -37,7 +37,7 @@ The manual grew, to 53,395 words. Plain sentences are longer than riddles, and l
 
 ## What the programs did wrong
 
-None of these is mended yet, and none affects money.
+None of these affected money. All have since been mended, each with a test.
 
 - `tallyline-node site` writes a site with no warning when no node in the charter has a web address, although no wallet could then sync.
 - After a new steward runs `order sign`, its "Signed by" line names only the present stewards, so the new one cannot see that it worked.
