@@ -193,6 +193,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Parcels in the wallet](parcels-in-the-wallet.md) | Where a carrier keeps them, why it delivers before it syncs, and how long they take to scan. |
 | [A village with a carrier](a-village-with-a-carrier.md) | How many payments are refused in 60 days on parcels alone, and the two bugs that late parcels showed. |
 | [Following the manual](the-manual.md) | What a newcomer could not follow, and why the earlier versions of the rules have a page of their own. |
+| [The reference pages](the-reference-pages.md) | What the specification and the other reference pages said that the code does not do. |
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [The review of the door](review-of-the-door.md) | What a reviewer tried on the proxies, the pace, the room and appointments, and what broke. |
 | [The review of the last changes](review-of-the-last-changes.md) | What a reviewer tried on giving way to refills, the turns of look-ups and the dates of carried grants. |
