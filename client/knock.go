@@ -12,7 +12,8 @@ import (
 // for their receipts. So in a great crowd such a device does not queue: it hangs up if it is not let in at once. See journal/room-for-returns.md.
 
 const (
-	// greatCrowd is how many commands in the block of a refill show such a crowd. A slow refill does not, since the line may be slow.
+	// greatCrowd is how many commands in the block of a refill show such a crowd. They are counted by its Merkle path, which rounds 129 up to 255.
+	// A slow refill does not, since the line may be slow.
 	greatCrowd = 250
 	// A device waits for about knockLasts beyond two handshakes. It is then back in knockAgain, which is sooner than it would
 	// have passed a silent node, or in about knockLater once more than f nodes have kept it waiting.
