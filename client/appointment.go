@@ -92,7 +92,7 @@ func (c *Client) resume(a *Appointment) {
 	defer c.mu.Unlock()
 	until := time.Now().Add(liarsHold) // One liar can draw the visit out for longer than a node is usually shunned.
 	for _, node := range a.deniers {
-		c.shunned[node.Key] = until
+		c.shunned[node.Key], c.denied[node.Key] = until, true
 	}
 	for _, key := range a.avoided {
 		c.shunned[key] = until

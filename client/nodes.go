@@ -16,6 +16,14 @@ func (c *Client) shun(node protocol.Node) {
 	c.shunned[node.Key] = time.Now().Add(shunFor)
 }
 
+// shunDenier has a node that had no room asked after even the slow ones. A liar can make all the others look slow, and would then pass for f+1 nodes.
+func (c *Client) shunDenier(node protocol.Node) {
+	c.shun(node)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.denied[node.Key] = true
+}
+
 // avoidedSince lists the nodes that have been asked last at any time since then.
 func (c *Client) avoidedSince(then time.Time) (keys []protocol.PublicKey) {
 	c.mu.Lock()
@@ -71,15 +79,17 @@ func (c *Client) Served() protocol.Node {
 func (c *Client) rank(committee *protocol.Committee) []int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var first, middle, last []int
+	var first, middle, last, deniers []int
 	for i, node := range committee.Nodes {
 		list := &middle
 		if time.Now().Before(c.shunned[node.Key]) || time.Now().Before(c.left[node.Key]) {
-			list = &last
+			if list = &last; c.denied[node.Key] {
+				list = &deniers
+			}
 		} else if node.Key == c.served.Key {
 			list = &first
 		}
 		*list = slices.Insert(*list, int(c.options.Random(int64(len(*list)+1))), i)
 	}
-	return slices.Concat(first, middle, last)
+	return slices.Concat(first, middle, last, deniers)
 }
