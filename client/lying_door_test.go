@@ -90,3 +90,14 @@ func TestALiarThatMakesHonestNodesLookSlowIsNotAskedForRoomTwice(t *testing.T) {
 	p := plot{usual: 150 * ms, honest: 3 * time.Second, liars: 150 * ms, lies: []lie{dolesOut(2500*ms, 5), dolesOut(7900*ms, 0)}}
 	require.Less(t, p.holds(t), promisedDelay)
 }
+
+// See bug 4001.
+func TestTwoLiarsCannotPassAShopBetweenThemOnASlowLineOrByHangingUp(t *testing.T) {
+	for _, p := range []plot{
+		{usual: 3 * time.Second, honest: 3 * time.Second, liars: 3 * time.Second},
+		{usual: 150 * ms, honest: 150 * ms, liars: 7850 * ms, hangUp: true},
+	} {
+		p.why, p.lies = Returning, []lie{dolesOut(7900*ms, 1000), dolesOut(7900*ms, 1000)}
+		require.Less(t, p.holds(t), promisedDelay, "a handshake usually takes %v", p.usual)
+	}
+}
