@@ -11,6 +11,7 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -99,5 +100,15 @@ func TestTwoLiarsCannotPassAShopBetweenThemOnASlowLineOrByHangingUp(t *testing.T
 	} {
 		p.why, p.lies = Returning, []lie{dolesOut(7900*ms, 1000), dolesOut(7900*ms, 1000)}
 		require.Less(t, p.holds(t), promisedDelay, "a handshake usually takes %v", p.usual)
+	}
+}
+
+func TestALiarThatHangsUpAfterEachAnswerHoldsAShopUpFor110SecondsAtMost(t *testing.T) {
+	if knownbug.Shown(t, 4002, "held the receipts up") {
+		return
+	}
+	p := plot{why: Returning, usual: 150 * ms, honest: 150 * ms, liars: 7850 * ms, hangUp: true, pays: true, lies: []lie{always(full), dolesOut(7900*ms, 1000)}}
+	if held := p.holds(t); held >= promisedDelay {
+		t.Fatalf("two liars held the receipts up for %v", held)
 	}
 }
