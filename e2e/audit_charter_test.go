@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 

@@ -5,7 +5,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
-	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/app/local"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )

@@ -14,7 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 )
 
 // Several of the runbook's remedies are to empty data/. That also removes the handovers, and the charter's nodes may be gone.

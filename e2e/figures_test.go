@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

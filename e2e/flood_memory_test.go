@@ -28,8 +28,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/protocol"

@@ -15,8 +15,8 @@ import (
 	"sync"
 	"testing"
 
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/internal/platform/pin"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/home"

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	p "ferrowmere.coop/tallyline/protocol"
 )

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 )
 
 func TestLong_ImportThatIsKilledResumesAndOpensNoAccountTwice(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/local"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
-	"ferrowmere.coop/tallyline/internal/app/local"
-	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 )
 
 func TestLong_AnUnansweredLimitCannotUndoAProposalOrAClosing(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
-	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/cli"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )

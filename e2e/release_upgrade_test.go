@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"

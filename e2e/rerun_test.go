@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 )
 
 // unheard runs a command to its end, with nowhere to write its answer.

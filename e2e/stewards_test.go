@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 )
 
 func TestFiveDevicesNeverExceedOneLimitAndEverySpendIsConfirmedOnce(t *testing.T) {

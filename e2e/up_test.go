@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 )
 
 func TestStatusAndTheMetricsShowAWebAddressThatIsDead(t *testing.T) {

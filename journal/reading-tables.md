@@ -17,7 +17,7 @@ No reader can tell two files apart that are the same byte for byte. So the reade
 
 | | 3.0.0 | Now |
 |---|---|---|
-| Lines in `internal/app/table`, less tests | 1,353 | 709 |
+| Lines in `app/table`, less tests | 1,353 | 709 |
 | Lines that guess at totals among members | 249 | 0 |
 | 3,000 right files from `sheets_test.go` | 3 refused | none refused; 1,001 need their total |
 | Its 3,000 wrong ones: let through | 0 | 0 |

@@ -36,7 +36,7 @@ journal/review-of-business.md says of its eight open findings: "The user's docum
 23. **N61.** CHANGELOG.md: "broken links no longer leave a sync waiting". docs/operations.md: "Only five that all reach each other are sure to confirm promptly".
 24. **N40, S7.** Building the index took "about half an hour" for each year; since 093aab78, "up to some hours" (docs/storage.md). An emptied node counts as faulty until then, about 9.5 h for each year on the runbook's line. The plan for the disk went from 50 to 70 GB a year (docs/operations.md).
 25. **N59.** CHANGELOG.md lets a node go back to 1.0.0 only if it stopped in good order: "after a power cut, only this release can find its last votes". The section "Upgrade" of docs/operations.md does not say so.
-26. **R44, R41.** internal/app/shop/openapi.json says that `confirmed` "is paid for good" and that "every call can be repeated safely". In docs/shop.md a bill leaves `confirmed` after an accepted loss, and a receipt that is sent again fails with `already_received`, without its verdict.
+26. **R44, R41.** app/shop/openapi.json says that `confirmed` "is paid for good" and that "every call can be repeated safely". In docs/shop.md a bill leaves `confirmed` after an accepted loss, and a receipt that is sent again fails with `already_received`, without its verdict.
 27. **B7.** README.md's figure at ded9d1a5 was for separate machines and payments with no notes; with real payments that burst failed (c73bc55b, 28c72309). Its "No promise was broken" now rests on one run on one machine at 7021b254, "from before devices waited by notices, and before syncs were packed", and nothing has been run "at full size under faults" (docs/performance.md). README.md does not give that age.
 28. **Q41, N19.** docs/cli.md's "the statement of a period that has ended never changes" has no exception for an accepted loss. An audit of a period takes its opening "on those three nodes' word" and checks no index or checkpoint (docs/operations.md), where a confirmation takes five.
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/qr"
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/app/qr"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	. "ferrowmere.coop/tallyline/protocol"
 )

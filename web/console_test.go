@@ -14,10 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"

@@ -21,9 +21,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/app/qr"
+	"ferrowmere.coop/tallyline/app/qr/film"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/app/qr"
-	"ferrowmere.coop/tallyline/internal/app/qr/film"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"

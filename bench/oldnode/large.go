@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/lab/usage"
 	"ferrowmere.coop/tallyline/protocol"

@@ -13,8 +13,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/lab/link"
 	"ferrowmere.coop/tallyline/protocol"

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/lab/liar"
 	"ferrowmere.coop/tallyline/lab/rig"
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/lab"
 	"ferrowmere.coop/tallyline/protocol"
 )

@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/lab"

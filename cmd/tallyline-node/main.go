@@ -2,7 +2,7 @@
 // that its operator needs.
 package main
 
-import "ferrowmere.coop/tallyline/internal/app/cli"
+import "ferrowmere.coop/tallyline/app/cli"
 
 func main() {
 	cli.Main(cli.Group("tallyline-node", "Run a node of a Tallyline committee",

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/health"
 	"ferrowmere.coop/tallyline/internal/node/home"

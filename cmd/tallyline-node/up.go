@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"ferrowmere.coop/tallyline/app/cli"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
-	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/protocol"

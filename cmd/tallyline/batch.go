@@ -9,11 +9,11 @@ import (
 	"time"
 	"unicode"
 
+	"ferrowmere.coop/tallyline/app/cli"
+	"ferrowmere.coop/tallyline/app/steward"
+	sheet "ferrowmere.coop/tallyline/app/table"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/app/steward"
-	sheet "ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )

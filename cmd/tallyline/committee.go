@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/app/steward"
-	sheet "ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/app/cli"
+	"ferrowmere.coop/tallyline/app/steward"
+	sheet "ferrowmere.coop/tallyline/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

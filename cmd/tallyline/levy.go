@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/app/cli"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

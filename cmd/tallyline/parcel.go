@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"

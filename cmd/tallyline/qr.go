@@ -17,9 +17,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/app/cli"
+	"ferrowmere.coop/tallyline/app/qr"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/app/qr"
 )
 
 const (

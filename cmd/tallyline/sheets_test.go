@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/app/steward"
-	sheet "ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/app/steward"
+	sheet "ferrowmere.coop/tallyline/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

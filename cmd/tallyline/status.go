@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
-	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

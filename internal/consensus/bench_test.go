@@ -19,7 +19,7 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"

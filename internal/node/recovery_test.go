@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/app/local"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/app/local"
-	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"

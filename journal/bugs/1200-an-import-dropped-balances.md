@@ -10,4 +10,4 @@ Found by: a trial of the real programs at ded9d1a5.
 
 **Fix.** An import refuses a balance that is not zero, and a row of totals, and names each column that it leaves out. See [tables](../tables.md).
 
-**Tests.** `TestAnImportLosesNoBalanceAndOpensNoTotal` in `internal/app/steward`.
+**Tests.** `TestAnImportLosesNoBalanceAndOpensNoTotal` in `app/steward`.

@@ -10,4 +10,4 @@ Found by: a trial of the real programs at ded9d1a5.
 
 **Fix.** There is one reader of amounts and [one of tables](../tables.md).
 
-**Tests.** `TestAmountsAreReadAsPeopleTypeThem` in `protocol`, and those of `internal/app/table`.
+**Tests.** `TestAmountsAreReadAsPeopleTypeThem` in `protocol`, and those of `app/table`.

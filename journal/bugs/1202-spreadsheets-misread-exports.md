@@ -10,4 +10,4 @@ Found by: a trial of the real programs at ded9d1a5.
 
 **Fix.** [One writer](../tables.md) formats each cell by its type.
 
-**Tests.** `TestASpreadsheetReadsEachCellAsItWasMeant` in `internal/app/table`.
+**Tests.** `TestASpreadsheetReadsEachCellAsItWasMeant` in `app/table`.

@@ -8,4 +8,4 @@ Found by: [the review of what businesses use](../review-of-business.md).
 
 **Fix.** The reader of tables refuses any row in which two unquoted cells could be one amount, if that would change an amount that is read. [Batches](../batches.md#a-comma-inside-an-amount) says what it still believes.
 
-**Test.** `TestADoubtfulFileIsRefusedWithItsLineAndCause` in `internal/app/table`, and `TestAnAmountThatACommaMayHaveCutIsRefusedButNumbersSideBySideAreNot` in `internal/app/steward`.
+**Test.** `TestADoubtfulFileIsRefusedWithItsLineAndCause` in `app/table`, and `TestAnAmountThatACommaMayHaveCutIsRefusedButNumbersSideBySideAreNot` in `app/steward`.

@@ -12,4 +12,4 @@ Found by: a model that tried other systems' bug reports on this one.
 
 **Cost.** An address whose second line looks like a whole row must be put on one line.
 
-**Tests.** `TestNoDittoMarkJoinsRowsOrBecomesAValue` and `TestAFileAsItIsReallySavedReadsLikeACleanOne` in `internal/app/table`.
+**Tests.** `TestNoDittoMarkJoinsRowsOrBecomesAValue` and `TestAFileAsItIsReallySavedReadsLikeACleanOne` in `app/table`.

@@ -12,4 +12,4 @@ Found by: the review of what businesses use, and again by a model that tried oth
 
 **Cost.** A limit of one digit before an old number of three must be written with its decimals.
 
-**Tests.** `TestADoubtfulFileIsRefusedWithItsLineAndCause` and `TestAmountsAreReadOnlyAsWholeUnitsOfOneCurrency` in `internal/app/table`, and `TestAnOldNumberThatASpreadsheetRewroteIsRefused` in `internal/app/steward`.
+**Tests.** `TestADoubtfulFileIsRefusedWithItsLineAndCause` and `TestAmountsAreReadOnlyAsWholeUnitsOfOneCurrency` in `app/table`, and `TestAnOldNumberThatASpreadsheetRewroteIsRefused` in `app/steward`.

@@ -12,4 +12,4 @@ Found by: a model that tried other systems' bug reports on this one.
 
 **Cost.** A harmless remark in those brackets had to be removed, until [2513](2513-right-files-were-still-refused.md) turned the rule round. The codes of currencies are a list of our own, since the one in x/text added 300 kB to the wallet's program.
 
-**Tests.** `TestAmountsAreReadOnlyAsWholeUnitsOfOneCurrency` in `internal/app/table`.
+**Tests.** `TestAmountsAreReadOnlyAsWholeUnitsOfOneCurrency` in `app/table`.

@@ -14,4 +14,4 @@ A list with no balances, or only opening ones, is refused if a column that is le
 
 **Cost.** A member whose row looks like a total must be moved in the list, or opened alone. The reader keeps every row until it has judged the list.
 
-**Tests.** `TestASubtotalOpensNoAccountWhereverItStands` and `TestBalancesUnderOtherHeadingsAreNotLeftOut` in `internal/app/steward`, and `TestOfTwoColumnsThatCouldBeMeantNeitherIsGuessed` in `internal/app/table`.
+**Tests.** `TestASubtotalOpensNoAccountWhereverItStands` and `TestBalancesUnderOtherHeadingsAreNotLeftOut` in `app/steward`, and `TestOfTwoColumnsThatCouldBeMeantNeitherIsGuessed` in `app/table`.

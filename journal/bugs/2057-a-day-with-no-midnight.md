@@ -12,4 +12,4 @@ Found by: a model that tried other systems' bug reports on this one.
 
 **Cost.** None.
 
-**Tests.** `TestEachDayEndsWhereTheNextBeginsInEveryZone` in `internal/app/table`.
+**Tests.** `TestEachDayEndsWhereTheNextBeginsInEveryZone` in `app/table`.

@@ -12,4 +12,4 @@ Found by: a model that tried other systems' bug reports on this one.
 
 **Cost.** Old books whose numbers really look so need a letter before them.
 
-**Tests.** `TestAnOldNumberThatASpreadsheetRewroteIsRefused` and `TestAnOldNumberIsKnownHoweverItIsSpelt` in `internal/app/steward`.
+**Tests.** `TestAnOldNumberThatASpreadsheetRewroteIsRefused` and `TestAnOldNumberIsKnownHoweverItIsSpelt` in `app/steward`.

@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** A list of members is refused if it has two columns with no heading that look like a name and a limit. Giving them headings mends it.
 
-**Tests.** `TestNoRowBesideOrAboveTheTableIsLeftOut` in `internal/app/table`.
+**Tests.** `TestNoRowBesideOrAboveTheTableIsLeftOut` in `app/table`.

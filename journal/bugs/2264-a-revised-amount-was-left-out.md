@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** A running total that is called only `Total`, or last year's amounts to the right of this year's, must be renamed or removed.
 
-**Tests.** `TestAColumnThatRevisesOrWorksOutTheAmountIsNotLeftOut` in `internal/app/table`, and `TestAFileOfLimitsWithTwoAccountsInARowIsRefused` in `internal/app/steward`.
+**Tests.** `TestAColumnThatRevisesOrWorksOutTheAmountIsNotLeftOut` in `app/table`, and `TestAFileOfLimitsWithTwoAccountsInARowIsRefused` in `app/steward`.

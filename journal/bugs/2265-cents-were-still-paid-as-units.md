@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** A title with `x100` in another sense must be removed.
 
-**Tests.** `TestAScaleIsSeenInATitleOrBesideTheAmount` in `internal/app/table`.
+**Tests.** `TestAScaleIsSeenInATitleOrBesideTheAmount` in `app/table`.

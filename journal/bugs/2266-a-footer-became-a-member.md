@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** A business such as `Total Gas`, with an unusual limit and no old number, may have to be moved to the top of the list.
 
-**Tests.** `TestAFooterOrAStaleSubtotalOpensNoAccount` in `internal/app/steward`.
+**Tests.** `TestAFooterOrAStaleSubtotalOpensNoAccount` in `app/steward`.

@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** A limit below ten must be written with its decimals there.
 
-**Tests.** `TestAnAmountThatACommaMayHaveCutIsRefusedButNumbersSideBySideAreNot` in `internal/app/steward`.
+**Tests.** `TestAnAmountThatACommaMayHaveCutIsRefusedButNumbersSideBySideAreNot` in `app/steward`.

@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** None. [2513](2513-right-files-were-still-refused.md) has the files that were still refused after this.
 
-**Tests.** `TestWhatChangesNoAmountIsPassedOver` in `internal/app/table`, and `TestADateOrAnHourIsNotTakenForABalance` and `TestAFooterOrAStaleSubtotalOpensNoAccount` in `internal/app/steward`.
+**Tests.** `TestWhatChangesNoAmountIsPassedOver` in `app/table`, and `TestADateOrAnHourIsNotTakenForABalance` and `TestAFooterOrAStaleSubtotalOpensNoAccount` in `app/steward`.

@@ -23,4 +23,4 @@ One stale subtotal used to hide all the others. They are now refused together, i
 
 **Fix.** An import needs the number of its members, and the guesses at totals are deleted. [Reading tables](../reading-tables.md#asking-for-a-figure) has the decision.
 
-**Test.** `TestASubtotalOpensNoAccountWhateverItIsCalledAndWhereverItStands`, in `internal/app/steward`.
+**Test.** `TestASubtotalOpensNoAccountWhateverItIsCalledAndWhereverItStands`, in `app/steward`.

@@ -18,4 +18,4 @@ One saved it from a spreadsheet, and Oak is member 50 with a limit of 250.00. Th
 
 **Fix.** Such a file is read only with its total, and the guesses above are deleted.
 
-**Tests.** `TestALimitThatACommaCutInAShortRowIsNotMisread` in `internal/app/steward`, and `TestAFileIsReadOnlyIfItAgreesWithItsFigures` in `e2e`.
+**Tests.** `TestALimitThatACommaCutInAShortRowIsNotMisread` in `app/steward`, and `TestAFileIsReadOnlyIfItAgreesWithItsFigures` in `e2e`.

@@ -12,4 +12,4 @@ Found by: a model that tested the clients.
 
 **Cost.** While the disk is full, each bill has at most one webhook posted.
 
-**Test.** `TestABillsNextWebhookWaitsUntilTheLastIsNotedAsDelivered`, in `internal/app/shop`.
+**Test.** `TestABillsNextWebhookWaitsUntilTheLastIsNotedAsDelivered`, in `app/shop`.

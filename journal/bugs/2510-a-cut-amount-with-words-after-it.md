@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** A file with a doubtful row is read twice. A right row such as `5,100 eggs` is refused until its amount is written as `5.00`.
 
-**Tests.** `TestAnAmountThatACommaCutIsSeenWhateverFollowsIt` and `TestNumbersSideBySideAreReadIfTheRestOfTheFileExplainsThem` in `internal/app/table`, and `TestALimitThatACommaCutIsSeenWhereItsRowIsUnlikeTheOthers` in `internal/app/steward`.
+**Tests.** `TestAnAmountThatACommaCutIsSeenWhateverFollowsIt` and `TestNumbersSideBySideAreReadIfTheRestOfTheFileExplainsThem` in `app/table`, and `TestALimitThatACommaCutIsSeenWhereItsRowIsUnlikeTheOthers` in `app/steward`.

@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** A title that is only a name and a number, such as `Depot;3`, must be removed from a list of members.
 
-**Tests.** `TestARowAboveTheHeadingsIsSeenWhateverItsSeparator` in `internal/app/table`, and `TestAFileWithOneMistakeIsRefusedWithItsLine` in `cmd/tallyline`.
+**Tests.** `TestARowAboveTheHeadingsIsSeenWhateverItsSeparator` in `app/table`, and `TestAFileWithOneMistakeIsRefusedWithItsLine` in `cmd/tallyline`.

@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** `#71` and `71` cannot be two members.
 
-**Tests.** `TestAnOldNumberIsKnownHoweverItIsSpelt` in `internal/app/steward`, and `TestAnOldNumberIsFoundWithOrWithoutItsZeros` in `internal/ledger`.
+**Tests.** `TestAnOldNumberIsKnownHoweverItIsSpelt` in `app/steward`, and `TestAnOldNumberIsFoundWithOrWithoutItsZeros` in `internal/ledger`.

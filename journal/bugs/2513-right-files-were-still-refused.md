@@ -20,4 +20,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** Scales are known by a list of words in about fifteen languages, so a part of a unit with another name is taken for the unit, as it was in version 2. `Amount (hours)` is refused even where the ledger's unit is the hour.
 
-**Tests.** `TestFilesAsPeopleSaveThemAreReadAsTheyWereMeant` and `TestAFileWithOneMistakeIsRefusedWithItsLine` in `cmd/tallyline`, and `TestWhatChangesNoAmountIsPassedOver` in `internal/app/table`.
+**Tests.** `TestFilesAsPeopleSaveThemAreReadAsTheyWereMeant` and `TestAFileWithOneMistakeIsRefusedWithItsLine` in `cmd/tallyline`, and `TestWhatChangesNoAmountIsPassedOver` in `app/table`.

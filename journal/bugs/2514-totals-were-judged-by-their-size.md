@@ -12,4 +12,4 @@ Found by: a model that reviewed the fixes to the reading of files.
 
 **Cost.** Of 3,000 random lists of five members with round limits, 27 are taken to have a total. It was 47 before this fix, and 16 in version 2. Unlike version 2, it refuses a row that has the sum of those above it and is the only one with an empty cell. A business such as `Total Harvest`, with no old number and an unusual limit, must be imported under another name and then renamed.
 
-**Tests.** `TestARowThatIsWordedAsASubtotalOpensNoAccountWhateverItsSum` and `TestLimitsThatAddUpByChanceAreNotTakenForATotal` in `internal/app/steward`.
+**Tests.** `TestARowThatIsWordedAsASubtotalOpensNoAccountWhateverItsSum` and `TestLimitsThatAddUpByChanceAreNotTakenForATotal` in `app/steward`.

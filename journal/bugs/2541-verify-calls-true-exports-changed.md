@@ -12,4 +12,4 @@ Found by: a model that tested the operator's tools.
 
 **Cost.** None was measured.
 
-**Tests.** `TestAFrozenExportVerifiesInEitherReleasesWordingButNotInBoth` and `TestAFrozenExportOfLostBlocksIsRefusedForThatReason`, in `internal/app/export`. The released programs wrote their files.
+**Tests.** `TestAFrozenExportVerifiesInEitherReleasesWordingButNotInBoth` and `TestAFrozenExportOfLostBlocksIsRefusedForThatReason`, in `app/export`. The released programs wrote their files.

@@ -12,4 +12,4 @@ Found by: a model that tested the fix of [2542](2542-a-looser-reader-let-wrong-f
 
 **Cost.** Right files of the same form are refused: [2543](2543-right-files-are-refused-as-doubtful.md).
 
-**Tests.** `TestNoTypedFileIsReadOtherwiseThanItWasMeant` in `cmd/tallyline`; `TestNumbersSideBySideAreRefusedIfNothingShowsThatTheyAreTwo`, `TestAmountsAreReadOnlyAsWholeUnitsOfOneCurrency` and `TestAScaleIsSeenInATitleOrBesideTheAmount` in `internal/app/table`.
+**Tests.** `TestNoTypedFileIsReadOtherwiseThanItWasMeant` in `cmd/tallyline`; `TestNumbersSideBySideAreRefusedIfNothingShowsThatTheyAreTwo`, `TestAmountsAreReadOnlyAsWholeUnitsOfOneCurrency` and `TestAScaleIsSeenInATitleOrBesideTheAmount` in `app/table`.

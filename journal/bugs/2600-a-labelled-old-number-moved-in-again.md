@@ -12,4 +12,4 @@ Found by: a model that tested the reading of files.
 
 **Cost.** `A-17` and `A17` cannot be two members.
 
-**Test.** `TestAnOldNumberIsKnownHoweverItIsSpelt`, in `internal/app/steward`. With the code from before 01ae4c14, it fails for `No. 1300`, `A-17` and 15 other spellings.
+**Test.** `TestAnOldNumberIsKnownHoweverItIsSpelt`, in `app/steward`. With the code from before 01ae4c14, it fails for `No. 1300`, `A-17` and 15 other spellings.

@@ -12,4 +12,4 @@ Found by: a model that tested the operator's tools.
 
 **Cost.** None is known.
 
-**Tests.** `TestEqualSubtotalsDoNotVouchForEachOther` and `TestAFooterOrAStaleSubtotalOpensNoAccount`, in `internal/app/steward`.
+**Tests.** `TestEqualSubtotalsDoNotVouchForEachOther` and `TestAFooterOrAStaleSubtotalOpensNoAccount`, in `app/steward`.

@@ -12,4 +12,4 @@ Found by: the model that fixed the ledger's rules, when two tests of imports fai
 
 **Cost.** None is known.
 
-**Test.** `TestNumbersSideBySideAreReadIfTheRestOfTheFileExplainsThem`, in `internal/app/table`.
+**Test.** `TestNumbersSideBySideAreReadIfTheRestOfTheFileExplainsThem`, in `app/table`.

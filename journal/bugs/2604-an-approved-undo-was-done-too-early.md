@@ -12,4 +12,4 @@ Found by: a model that tested the operator's tools.
 
 **Cost.** Such an approval takes a block for each 4,096 accounts. Submitting an undo from a file needs a steward's `--key`.
 
-**Test.** `TestLong_AProposalToMoveOrUndoIsDoneOnlyOnceEveryAccountIsSettled`, in `internal/app/steward`.
+**Test.** `TestLong_AProposalToMoveOrUndoIsDoneOnlyOnceEveryAccountIsSettled`, in `app/steward`.

@@ -12,4 +12,4 @@ Found by: a model that tested the fixes to the reading of files.
 
 **Cost.** `12.01` and `12-1` cannot be two members.
 
-**Test.** `TestAnOldNumberIsKnownHoweverItIsSpelt`, in `internal/app/steward`. With the code from before e882d029, it fails for `2019-71`, `2019 / 071`, `ID1300` and `ID-1300`.
+**Test.** `TestAnOldNumberIsKnownHoweverItIsSpelt`, in `app/steward`. With the code from before e882d029, it fails for `2019-71`, `2019 / 071`, `ID1300` and `ID-1300`.

@@ -12,4 +12,4 @@ Found by: a model that tested the fixes to the reading of files.
 
 **Cost.** None is known.
 
-**Test.** `TestEqualSubtotalsDoNotVouchForEachOther`, in `internal/app/steward`. With the code from before e882d029, it fails for the list in which a member follows `Quay,2000`.
+**Test.** `TestEqualSubtotalsDoNotVouchForEachOther`, in `app/steward`. With the code from before e882d029, it fails for the list in which a member follows `Quay,2000`.

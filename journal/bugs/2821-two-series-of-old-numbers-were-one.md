@@ -12,4 +12,4 @@ Found by: a model that tested the reading of files.
 
 **Cost.** The numbers alone no longer stop a list in which `NO` was changed to `NR`. [2820](2820-a-new-reference-brought-balances-again.md) does.
 
-**Test.** `TestTwoSeriesOfOldNumbersMayLookLikeLabels`, in `internal/app/steward`, fails without the fix.
+**Test.** `TestTwoSeriesOfOldNumbersMayLookLikeLabels`, in `app/steward`, fails without the fix.

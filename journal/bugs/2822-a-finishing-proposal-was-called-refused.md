@@ -12,4 +12,4 @@ Found by: a model that tested the operator's tools.
 
 **Cost.** None is known.
 
-**Test.** `TestAProposalFinishesAMoveThatAnotherImportBegan`, in `internal/app/steward`, fails without the fix. The finder's script passes on four nodes, with and without the second kill.
+**Test.** `TestAProposalFinishesAMoveThatAnotherImportBegan`, in `app/steward`, fails without the fix. The finder's script passes on four nodes, with and without the second kill.

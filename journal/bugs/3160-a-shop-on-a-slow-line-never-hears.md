@@ -10,4 +10,4 @@ Found by: a tester, who put `serve` behind a relay of 100 kbit/s.
 
 **Fix.** Lines are deflated, a page is one step of the line, and `synced` moves on only once nothing is missing. [The journal](../history-on-thin-lines.md) has the numbers.
 
-**Tests.** `TestHistoryComesFromOneNodeInPagesThatTheLineCarriesAndEachIsKept` and `TestAStatementComesInPagesThatTheLineCarries`, in `client`, and `TestAServiceThatLacksLinesSaysHowFarItIsAndNotThatItHasSynced`, in `internal/app/shop`.
+**Tests.** `TestHistoryComesFromOneNodeInPagesThatTheLineCarriesAndEachIsKept` and `TestAStatementComesInPagesThatTheLineCarries`, in `client`, and `TestAServiceThatLacksLinesSaysHowFarItIsAndNotThatItHasSynced`, in `app/shop`.

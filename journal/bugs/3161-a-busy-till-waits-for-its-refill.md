@@ -10,4 +10,4 @@ Found by: `workloads/busy-shop.json`.
 
 **Fix.** Hand-ins give way to a sync that is waiting. History begins no page while another request is out. See [the journal](../history-on-thin-lines.md).
 
-**Tests.** `TestHandInsGoInBatchesThatTheLineCarries`, `TestHandInsGiveWayToASyncThatIsWaitingUnlessTheyAreUrgent` and `TestNoPageOfHistoryBeginsWhileARefillIsOut`, in `client`, and `TestAPaymentIsConfirmedBeforeTheRestOfALongRunOfHandIns`, in `internal/app/shop`.
+**Tests.** `TestHandInsGoInBatchesThatTheLineCarries`, `TestHandInsGiveWayToASyncThatIsWaitingUnlessTheyAreUrgent` and `TestNoPageOfHistoryBeginsWhileARefillIsOut`, in `client`, and `TestAPaymentIsConfirmedBeforeTheRestOfALongRunOfHandIns`, in `app/shop`.

@@ -10,4 +10,4 @@ Found by: a model that reviewed version 4.
 
 **Fix.** Such a doubt needs its own figure, `--credit`, which is the total of the balances above zero. Refusing the file was no option, since spreadsheets save right lists with rows like `Ada,500,120,17`.
 
-**Test.** `TestABalanceThatACommaMayHaveCutNeedsTheTotalOfTheBalancesAboveZero`, in `internal/app/steward`.
+**Test.** `TestABalanceThatACommaMayHaveCutNeedsTheTotalOfTheBalancesAboveZero`, in `app/steward`.

@@ -14,4 +14,4 @@ The same script now asks for 31,500, since each call still reads its cursor's bl
 
 **Cost.** Such a cursor shows the balance to whoever sees it, as the CSV does, and earlier releases refuse it with `bad_cursor`.
 
-**Tests.** `TestPagingThroughACSVDoesNotReadTheLaterLinesEachTime`, `TestTheBalanceIsRightAfterAnyCursor` and `TestACursorKeepsABalanceBelowZeroAndNoneFromATillForStaff`, in `internal/app/statement`.
+**Tests.** `TestPagingThroughACSVDoesNotReadTheLaterLinesEachTime`, `TestTheBalanceIsRightAfterAnyCursor` and `TestACursorKeepsABalanceBelowZeroAndNoneFromATillForStaff`, in `app/statement`.

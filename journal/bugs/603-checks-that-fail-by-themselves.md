@@ -13,7 +13,7 @@ and closed the three ways that we found. Which of them the review met is not kno
 - The test of a gathering, and the browsers' remote controls, asked the kernel for a port, closed it, and used it later. They now reserve a block.
 - The checks from outside used ports from 9000 and 10000 on loopback addresses of their own. A test that picked such a block saw it free, and its nodes that listen on all addresses then could not start. They now use ports from 4000 and 5000.
 
-**Tests.** `TestACommitteeKeepsItsPortsWhileItsNodesAreDownHoweverItCameByThem`, which fails without the first fix, and `TestCallersAtOnceGetDifferentBlocks`, in `internal/app/local`. The other two fixes have no test of their own.
+**Tests.** `TestACommitteeKeepsItsPortsWhileItsNodesAreDownHoweverItCameByThem`, which fails without the first fix, and `TestCallersAtOnceGetDifferentBlocks`, in `app/local`. The other two fixes have no test of their own.
 
 **The cost.** `up` listens on the last port of its block.
 

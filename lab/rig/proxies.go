@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/lab/proxy"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
-	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/app/local"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/workload"

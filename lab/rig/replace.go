@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/lab/fleet"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"

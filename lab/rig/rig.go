@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/client/dial"
-	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/lab/link"
 	"ferrowmere.coop/tallyline/lab/report"
 	"ferrowmere.coop/tallyline/lab/workload"

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/lab/report"
 	"ferrowmere.coop/tallyline/lab/usage"
 	"ferrowmere.coop/tallyline/protocol"

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/protocol"
 )

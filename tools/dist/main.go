@@ -82,7 +82,7 @@ func commitName() string {
 func compile(target []string, build string, packages []string) map[string][]byte {
 	out := must(os.MkdirTemp("dist", ".bin"))
 	defer os.RemoveAll(out)
-	link := "-ldflags=-s -w -X ferrowmere.coop/tallyline/internal/app/cli.release=" + build
+	link := "-ldflags=-s -w -X ferrowmere.coop/tallyline/app/cli.release=" + build
 	runGo(target, append([]string{"build", "-tags", *tags, "-trimpath", link, "-o", out}, packages...)...)
 	compiled := map[string][]byte{}
 	for _, program := range must(os.ReadDir(out)) {

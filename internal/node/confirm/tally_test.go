@@ -5,7 +5,7 @@ import (
 	"errors"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/app/table"
 	"ferrowmere.coop/tallyline/web/internal/bridge"
 	"ferrowmere.coop/tallyline/web/internal/console"
 )

@@ -6,8 +6,8 @@ import (
 	"image"
 	"syscall/js"
 
+	"ferrowmere.coop/tallyline/app/qr"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/app/qr"
 )
 
 // codeMethods serve web/static/common/qr.js and camera.js.

@@ -15,7 +15,7 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/app/qr/film"
+	"ferrowmere.coop/tallyline/app/qr/film"
 )
 
 // Photograph takes screenshots until it has enough frames of the QR code on the page, and returns their files.

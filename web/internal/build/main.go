@@ -54,7 +54,7 @@ func build() error {
 
 // inlined are the packages that check signatures and read camera frames, and what those lean on.
 // The rest are compiled without inlining, which makes the first load smaller.
-var inlined = []string{"runtime", "internal/...", "math/...", "crypto/...", "encoding/binary", "github.com/...", "rsc.io/...", "ferrowmere.coop/tallyline/internal/app/qr"}
+var inlined = []string{"runtime", "internal/...", "math/...", "crypto/...", "encoding/binary", "github.com/...", "rsc.io/...", "ferrowmere.coop/tallyline/app/qr"}
 
 // compile leaves out paths and the commit, so that anyone can rebuild the same bytes,
 // and phones fetch a new release only when the code has changed.

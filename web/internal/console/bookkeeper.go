@@ -3,8 +3,8 @@ package console
 import (
 	"context"
 
+	"ferrowmere.coop/tallyline/app/statement"
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/statement"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"ferrowmere.coop/tallyline/internal/app/export"
+	"ferrowmere.coop/tallyline/app/export"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

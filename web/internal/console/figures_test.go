@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/app/steward"
-	"ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/app/steward"
+	"ferrowmere.coop/tallyline/app/table"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"

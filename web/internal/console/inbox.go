@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -3,7 +3,7 @@ package console
 import (
 	"context"
 
-	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -3,8 +3,8 @@ package console
 import (
 	"context"
 
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

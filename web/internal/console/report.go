@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

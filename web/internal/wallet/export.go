@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/table/sheet"
 	"ferrowmere.coop/tallyline/device/sales"
-	"ferrowmere.coop/tallyline/internal/app/table/sheet"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )

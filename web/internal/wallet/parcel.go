@@ -6,8 +6,8 @@ import (
 	"encoding/base64"
 	"strings"
 
+	"ferrowmere.coop/tallyline/app/qr"
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/qr"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

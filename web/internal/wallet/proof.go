@@ -3,8 +3,8 @@ package wallet
 import (
 	"context"
 
+	"ferrowmere.coop/tallyline/app/qr"
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/qr"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"io"
 
+	"ferrowmere.coop/tallyline/app/statement"
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/statement"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
