@@ -14,7 +14,7 @@ const (
 	comeBackAfter = 15 * time.Second
 	// A node's time is kept within bounds, so that a liar can neither keep a device away nor send a crowd at the others.
 	// The upper one is firstLongestAway, and doubles after each of the first two visits at which the device is put off.
-	leastAway, firstLongestAway, LongestRushWait = time.Second, 8 * time.Second, 48 * time.Second
+	leastAway, firstLongestAway = time.Second, 8 * time.Second
 	// It is longer in a crowd, whose returns could fill the nodes. It gains awayPerCommand for each command in the block of the
 	// device's refill, and awayPerWait times what that refill took beyond the needs of the line.
 	awayPerCommand, awayPerWait = 100 * time.Millisecond, 10
@@ -49,7 +49,7 @@ func (c *Client) appoint(x *exchange, began time.Time) (*Appointment, time.Durat
 		return nil, 0
 	}
 	a, wait := &Appointment{refill: x.refill}, c.between(comeBackAfter/2, comeBackAfter*3/2)
-	if len(x.missing) > 0 && x.room.denies() {
+	if len(x.missing) > 0 && x.room.Denies() {
 		a.deniers, a.first, a.crowd = x.deniers, began, awayPerCommand*time.Duration(x.inBlock)+awayPerWait*max(x.waited-2*c.options.Handshake, 0)
 		a.great = x.inBlock >= greatCrowd
 		if last := x.plan.Keeps; last.PutOff() {

@@ -11,9 +11,7 @@ import (
 const (
 	// newsPause is how often a device reads if nodes will not let it wait, or wake it in vain.
 	newsPause = time.Second
-	// LongestCall keeps a call to wait shorter than the minute after which proxies and some browsers give up.
-	LongestCall = 50 * time.Second
-	// waitGrace is how long after that a device keeps a call open, at most.
+	// waitGrace is how long after LongestCall a device keeps a call open, at most.
 	waitGrace = 10 * time.Second
 )
 

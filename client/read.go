@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -165,12 +166,12 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify verifie
 		q.Node, q.Time = node.Key, c.ledgerTime()
 		salt(&q, c.Roster())
 		var room *Room
-		raw, err := r.readFrom(context.WithValue(ctx, roomKey{}, &room), node, &q)
+		raw, err := r.readFrom(transport.WithRoom(ctx, &room), node, &q)
 		if err == nil {
 			if answer, err = verify(c.Roster(), &q, raw); err != nil {
 				err = lieUnlessNewer(err)
 			} else if u, isUpdate := any(&answer).(*witnessed); isUpdate && room != nil {
-				u.room, room.node = room, node
+				u.room, room.From = room, node
 			}
 		}
 		// The committee may have changed since the sync, and only a status would say so.

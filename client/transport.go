@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -43,36 +44,24 @@ func Visit(ctx context.Context, t Transport, node protocol.Node, command, query 
 	return t.Submit(ctx, node, command, epoch)
 }
 
-// A Reply is what a node says to a command, encoded and not yet verified.
-type Reply struct {
-	Confirmation []byte
-	Handovers    [][]byte
-	Crowded      bool // refills are waiting at the node, so reads should
-	// Answer, if set, returns what Read would have for a visit's query. Its context is only for Receiving and Offered.
-	Answer func(context.Context) ([]byte, error)
-}
-
-// A Status is what a node says of itself, encoded and not yet verified.
-type Status struct {
-	Certificate []byte // its highest; empty before the first
-	Handovers   [][]byte
-	Health      string // a JSON object, which nothing proves
-}
-
-// A Wait asks a node to say when the caller's statement has news.
-type Wait struct {
-	Query []byte        // a signed update query, which proves the caller's key and says what would be news to it
-	For   time.Duration // how long the caller can wait; the node replies by then, or after LongestCall
-}
-
-// Advice is what a node says to a Wait. Nothing proves it.
-type Advice struct{ Word Word }
-
-// A Word is how a wait has ended.
-type Word byte
-
-const (
-	NoSeat Word = iota // the node has no room for the caller to wait
-	NotYet             // the time is up
-	ReadNow
+// What a Transport takes and returns.
+type (
+	Reply  = transport.Reply
+	Status = transport.Status
+	Wait   = transport.Wait
+	Advice = transport.Advice
+	Word   = transport.Word
+	Room   = transport.Room
 )
+
+// How a wait ends, and how long a node may keep a device waiting or away.
+const (
+	NoSeat, NotYet, ReadNow      = transport.NoSeat, transport.NotYet, transport.ReadNow
+	LongestCall, LongestRushWait = transport.LongestCall, transport.LongestRushWait
+)
+
+// Offered is for a Transport to pass on the Room that came with an answer.
+func Offered(ctx context.Context, room Room) { transport.Offered(ctx, room) }
+
+// Receiving is for a Transport to tell how many bytes of a call's reply have come, and how many it is known to have.
+func Receiving(ctx context.Context, came, announced int) { transport.Receiving(ctx, came, announced) }

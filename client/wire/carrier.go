@@ -5,7 +5,7 @@ import (
 	"context"
 	"io"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -15,22 +15,22 @@ import (
 type Carrier func(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error)
 
 // Submit hands a command to one node.
-func (c Carrier) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
+func (c Carrier) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (transport.Reply, error) {
 	r, err := c.call(ctx, node, Request{Submit, epoch, command})
-	return client.Reply{Confirmation: r.Result, Handovers: r.Handovers, Crowded: r.Crowded}, err
+	return transport.Reply{Confirmation: r.Result, Handovers: r.Handovers, Crowded: r.Crowded}, err
 }
 
 // Visit hands one node a command, and a query to answer after it. A node of an earlier release knows no such call, and gets the command alone.
-func (c Carrier) Visit(ctx context.Context, node protocol.Node, command, query []byte, epoch uint32) (client.Reply, error) {
+func (c Carrier) Visit(ctx context.Context, node protocol.Node, command, query []byte, epoch uint32) (transport.Reply, error) {
 	body, err := c(ctx, node, Request{Visit, epoch, EncodeVisit(command, query)}.Encode())
 	if err != nil {
-		return client.Reply{}, err
+		return transport.Reply{}, err
 	}
 	r, err := receive(ctx, body)
 	if protocol.CodeOf(err) == protocol.Malformed {
 		return c.Submit(ctx, node, command, epoch)
 	}
-	reply := client.Reply{Confirmation: r.Result, Handovers: r.Handovers, Crowded: r.Crowded}
+	reply := transport.Reply{Confirmation: r.Result, Handovers: r.Handovers, Crowded: r.Crowded}
 	if r.Follows {
 		unwatch := context.AfterFunc(ctx, func() { body.Close() })
 		reply.Answer = func(waiting context.Context) ([]byte, error) {
@@ -51,16 +51,16 @@ func (c Carrier) Read(ctx context.Context, node protocol.Node, query []byte) ([]
 }
 
 // Status asks one node how far it has got.
-func (c Carrier) Status(ctx context.Context, node protocol.Node, epoch uint32) (client.Status, error) {
+func (c Carrier) Status(ctx context.Context, node protocol.Node, epoch uint32) (transport.Status, error) {
 	r, err := c.call(ctx, node, Request{Method: Status, Epoch: epoch})
-	return client.Status{Certificate: r.Result, Handovers: r.Handovers, Health: string(r.Health)}, err
+	return transport.Status{Certificate: r.Result, Handovers: r.Handovers, Health: string(r.Health)}, err
 }
 
 // Wait waits at one node.
-func (c Carrier) Wait(ctx context.Context, node protocol.Node, wait client.Wait) (client.Advice, error) {
+func (c Carrier) Wait(ctx context.Context, node protocol.Node, wait transport.Wait) (transport.Advice, error) {
 	r, err := c.call(ctx, node, Request{Method: Wait, Body: EncodeWait(wait)})
 	if err != nil {
-		return client.Advice{}, err
+		return transport.Advice{}, err
 	}
 	return decodeAdvice(r.Result)
 }
@@ -87,7 +87,7 @@ func receive(ctx context.Context, body io.ReadCloser) (Reply, error) {
 	if r.Refusal != nil {
 		return r, r.Refusal
 	} else if r.Room != nil {
-		client.Offered(ctx, *r.Room)
+		transport.Offered(ctx, *r.Room)
 	}
 	return r, nil
 }
@@ -110,7 +110,7 @@ type meter struct {
 func (m *meter) Read(into []byte) (int, error) {
 	n, err := m.from.Read(into)
 	if m.came += n; n > 0 {
-		client.Receiving(m.ctx, m.came, max(m.came, m.announced))
+		transport.Receiving(m.ctx, m.came, max(m.came, m.announced))
 	}
 	return n, err
 }

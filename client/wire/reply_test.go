@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 )
 
 func TestALiarsLongReplyIsReadOnlyWhereAnHonestOneCanBeLong(t *testing.T) {
@@ -42,7 +42,7 @@ func TestALongResultTakesLittleMoreMemoryThanItsSize(t *testing.T) {
 }
 
 func TestARoomTravelsInAFrameOfItsOwnThatMayGrow(t *testing.T) {
-	sent := Reply{Room: &client.Room{PassedOver: 2, Take: 300, ComeBack: 7 * time.Second}, Result: []byte{0xaa}}
+	sent := Reply{Room: &transport.Room{PassedOver: 2, Take: 300, ComeBack: 7 * time.Second}, Result: []byte{0xaa}}
 	require.Equal(t, "0900000008"+"0002"+"012c"+"00001b58"+"0400000001aa", hex.EncodeToString(sent.Encode()))
 	room := sent.Encode()[frameHeader:][:roomBytes]
 	read := func(kind byte, content []byte) (Reply, error) {

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -24,28 +24,28 @@ func readDuration(b []byte) time.Duration {
 }
 
 // EncodeWait returns the body of a Wait request.
-func EncodeWait(w client.Wait) []byte {
+func EncodeWait(w transport.Wait) []byte {
 	return append(binary.BigEndian.AppendUint64(appendDuration([]byte{forNews}, w.For), 0), w.Query...)
 }
 
 // DecodeWait reads such a body, into which the result goes on pointing. A wait for anything but news has no Query, and is over at once.
-func DecodeWait(b []byte) (client.Wait, error) {
+func DecodeWait(b []byte) (transport.Wait, error) {
 	if len(b) <= waitHeader {
-		return client.Wait{}, protocol.Errorf(protocol.Malformed, "this is not a wait that the node knows")
+		return transport.Wait{}, protocol.Errorf(protocol.Malformed, "this is not a wait that the node knows")
 	} else if b[0] != forNews {
-		return client.Wait{}, nil
+		return transport.Wait{}, nil
 	}
-	return client.Wait{For: readDuration(b[1:]), Query: b[waitHeader:]}, nil
+	return transport.Wait{For: readDuration(b[1:]), Query: b[waitHeader:]}, nil
 }
 
 // EncodeAdvice returns the result of a Wait request.
-func EncodeAdvice(a client.Advice) []byte {
+func EncodeAdvice(a transport.Advice) []byte {
 	return binary.BigEndian.AppendUint64([]byte{byte(a.Word)}, 0)
 }
 
-func decodeAdvice(b []byte) (client.Advice, error) {
+func decodeAdvice(b []byte) (transport.Advice, error) {
 	if len(b) < adviceBytes {
-		return client.Advice{}, errBadReply
+		return transport.Advice{}, errBadReply
 	}
-	return client.Advice{Word: client.Word(b[0])}, nil
+	return transport.Advice{Word: transport.Word(b[0])}, nil
 }

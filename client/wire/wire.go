@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -85,7 +85,7 @@ type Reply struct {
 	Health    []byte
 	Crowded   bool
 	Follows   bool            // another reply comes after this one, with the answer to a visit's query
-	Room      *client.Room    // with an answer that leaves some receipts open
+	Room      *transport.Room // with an answer that leaves some receipts open
 	Result    []byte          // a confirmation, an answer, a certificate or advice
 	Refusal   *protocol.Error // in place of the result
 }
@@ -160,7 +160,7 @@ func ReadReply(from io.Reader) (r Reply, err error) {
 			if len(content) < roomBytes {
 				return Reply{}, errBadReply
 			}
-			r.Room = &client.Room{PassedOver: int(binary.BigEndian.Uint16(content)), Take: int(binary.BigEndian.Uint16(content[2:])), ComeBack: readDuration(content[4:])}
+			r.Room = &transport.Room{PassedOver: int(binary.BigEndian.Uint16(content)), Take: int(binary.BigEndian.Uint16(content[2:])), ComeBack: readDuration(content[4:])}
 		case frameResult:
 			r.Result = content
 			return r, nil

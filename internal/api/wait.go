@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/client/wire"
 )
 
@@ -14,7 +14,7 @@ type Waiter interface {
 	// service must call Tell once. Only the goroutine that serves the call may call Sit.
 	Sit() bool
 	// Tell ends the wait without blocking, and reports whether the caller still seemed to be there.
-	Tell(client.Advice) bool
+	Tell(transport.Advice) bool
 }
 
 // wait answers a Wait request.
@@ -23,13 +23,13 @@ func wait(ctx context.Context, service Service, body []byte, caller *waiter) ([]
 	if err != nil {
 		return nil, err
 	} else if request.Query == nil {
-		return wire.EncodeAdvice(client.Advice{Word: client.ReadNow}), nil
+		return wire.EncodeAdvice(transport.Advice{Word: transport.ReadNow}), nil
 	}
 	advice, err := service.Wait(ctx, request, caller)
 	if err != nil {
 		return nil, err
 	}
-	if !caller.seated && advice.Word == client.NoSeat && !placeOf(ctx).Proxied() { // It will be away for a while, and descriptors may be short.
+	if !caller.seated && advice.Word == transport.NoSeat && !placeOf(ctx).Proxied() { // It will be away for a while, and descriptors may be short.
 		caller.last = true
 	}
 	return wire.EncodeAdvice(advice), nil
@@ -51,7 +51,7 @@ func (w *waiter) Sit() bool {
 	return w.seated
 }
 
-func (w *waiter) Tell(advice client.Advice) bool {
+func (w *waiter) Tell(advice transport.Advice) bool {
 	c := w.conn
 	if !c.stream.Place.Rise() {
 		return false

@@ -21,7 +21,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -161,7 +161,7 @@ func awaitPace(ctx context.Context, from sender) (waited bool, err error) {
 // If some of its hand-ins have just been passed over, there is no room.
 //
 // Asking costs a member almost nothing, so what the room promises it or earns by it counts only as far as the bytes that it may send.
-func (g *Gate) Offer(asker protocol.AccountID, asked, open, passedOver int) client.Room {
+func (g *Gate) Offer(asker protocol.AccountID, asked, open, passedOver int) transport.Room {
 	return g.Room.offer(asked, open, passedOver, func(weight float64) bool {
 		return g.askers.Take(asker, time.Duration(weight)*commandByteCost, time.Now()) == 0
 	})

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -92,7 +92,7 @@ func (r *Room) left() float64 {
 }
 
 // offer is Gate.Offer. It promises or earns a weight only if that counts.
-func (r *Room) offer(asked, open, passedOver int, counts func(weight float64) bool) client.Room {
+func (r *Room) offer(asked, open, passedOver int, counts func(weight float64) bool) transport.Room {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	passed := r.tick()
@@ -110,7 +110,7 @@ func (r *Room) offer(asked, open, passedOver int, counts func(weight float64) bo
 		} else if counts(returnCredit) {
 			r.earn(returnCredit)
 		}
-		return client.Room{PassedOver: passedOver, ComeBack: r.putOff(passed, float64(open)/float64(asked-open+1))}
+		return transport.Room{PassedOver: passedOver, ComeBack: r.putOff(passed, float64(open)/float64(asked-open+1))}
 	}
 	if weight := min(float64(take)*r.mean, mostPromised); counts(weight) {
 		if r.promised += weight; few {
@@ -118,7 +118,7 @@ func (r *Room) offer(asked, open, passedOver int, counts func(weight float64) bo
 		}
 	}
 	r.shortage = time.Duration(float64(r.shortage) * fade(passed, shortageFades))
-	return client.Room{Take: take}
+	return transport.Room{Take: take}
 }
 
 func (r *Room) earn(weight float64) {
@@ -131,14 +131,14 @@ func (r *Room) putOff(passed time.Duration, ahead float64) time.Duration {
 	if passed > leastAway {
 		r.shortage = time.Duration(float64(r.shortage) * fade(passed, shortageFades))
 	} else {
-		r.shortage = min(r.shortage+passed, 2*client.LongestRushWait)
+		r.shortage = min(r.shortage+passed, 2*transport.LongestRushWait)
 	}
 	least := leastAway
 	if r.backlog() > 1 {
 		least = crowdedAway
 	}
 	// The pace is taken to quicken, since coming back late costs the device more than coming early costs the node.
-	away := max(min(time.Duration(float64(r.shortage)*min(0.8*ahead, mostAhead)), client.LongestRushWait*6/7), least)
+	away := max(min(time.Duration(float64(r.shortage)*min(0.8*ahead, mostAhead)), transport.LongestRushWait*6/7), least)
 	return away*5/6 + rand.N(away/3)
 }
 

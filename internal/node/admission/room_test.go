@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -21,7 +21,7 @@ func roomAt(backlog float64) *Room {
 }
 
 // Offer is to a member who has not asked before.
-func (r *Room) Offer(asked, open, passedOver int) client.Room {
+func (r *Room) Offer(asked, open, passedOver int) transport.Room {
 	return r.offer(asked, open, passedOver, func(float64) bool { return true })
 }
 
@@ -55,7 +55,7 @@ func TestAFullRoomSaysSoBeforeTheUploadAndHasRoomAgainAtTheTimeThatItGave(t *tes
 			offers++
 			require.Less(t, offers, 100, "it promises room that it does not have")
 		}
-		require.True(t, time.Second <= room.ComeBack && room.ComeBack <= client.LongestRushWait, room.ComeBack)
+		require.True(t, time.Second <= room.ComeBack && room.ComeBack <= transport.LongestRushWait, room.ComeBack)
 		for _, out := range leave {
 			out()
 		}
@@ -113,7 +113,7 @@ func TestTheLongerAShortageTheLaterDevicesComeBackAndNotAllAtOnce(t *testing.T) 
 			}
 			slices.Sort(times)
 			require.Greater(t, times[900]-times[100], times[500]/4, "they would come back as a crowd")
-			require.LessOrEqual(t, times[500], client.LongestRushWait)
+			require.LessOrEqual(t, times[500], transport.LongestRushWait)
 			return times[500]
 		}
 		first := putOff()

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -42,13 +42,13 @@ func (ws *Watchers) Seat(w *Watcher, lasts time.Duration) bool {
 	defer ws.mu.Unlock()
 	account := w.Reader.Account
 	if i := slices.IndexFunc(ws.accounts[account], func(other *Watcher) bool { return other.Query.Key == w.Query.Key }); i >= 0 {
-		ws.tell(ws.accounts[account][i], client.NoSeat)
+		ws.tell(ws.accounts[account][i], transport.NoSeat)
 	}
 	if len(ws.accounts[account]) >= accountSeats || !w.Caller.Sit() {
 		return false
 	}
 	ws.accounts[account], ws.seated = append(ws.accounts[account], w), ws.seated+1
-	w.timeout = time.AfterFunc(min(lasts, client.LongestCall), func() { ws.Tell(w, client.NotYet) })
+	w.timeout = time.AfterFunc(min(lasts, transport.LongestCall), func() { ws.Tell(w, transport.NotYet) })
 	return true
 }
 
@@ -86,7 +86,7 @@ func (ws *Watchers) Stirred() []*Watcher {
 }
 
 // Tell ends a watcher's wait, unless it has ended.
-func (ws *Watchers) Tell(w *Watcher, word client.Word) {
+func (ws *Watchers) Tell(w *Watcher, word transport.Word) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if w.timeout != nil {
@@ -100,12 +100,12 @@ func (ws *Watchers) SendAway() {
 	defer ws.mu.Unlock()
 	for _, seated := range ws.accounts {
 		for _, w := range slices.Clone(seated) {
-			ws.tell(w, client.NoSeat)
+			ws.tell(w, transport.NoSeat)
 		}
 	}
 }
 
-func (ws *Watchers) tell(w *Watcher, word client.Word) {
+func (ws *Watchers) tell(w *Watcher, word transport.Word) {
 	account := w.Reader.Account
 	w.timeout.Stop()
 	w.timeout, ws.seated = nil, ws.seated-1
@@ -113,5 +113,5 @@ func (ws *Watchers) tell(w *Watcher, word client.Word) {
 	if ws.accounts[account] = slices.DeleteFunc(ws.accounts[account], func(other *Watcher) bool { return other == w }); len(ws.accounts[account]) == 0 {
 		delete(ws.accounts, account)
 	}
-	w.Caller.Tell(client.Advice{Word: word})
+	w.Caller.Tell(transport.Advice{Word: word})
 }

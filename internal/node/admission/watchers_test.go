@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -19,19 +19,19 @@ type caller struct {
 	noSeat, seated bool
 
 	mu    sync.Mutex
-	words []client.Word
+	words []transport.Word
 }
 
 func (c *caller) Sit() bool { return !c.noSeat }
 
-func (c *caller) Tell(advice client.Advice) bool {
+func (c *caller) Tell(advice transport.Advice) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.words = append(c.words, advice.Word)
 	return true
 }
 
-func (c *caller) told() []client.Word {
+func (c *caller) told() []transport.Word {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.words
@@ -56,9 +56,9 @@ func TestOnlyThoseWhoWatchATouchedAccountAreLookedAtAgain(t *testing.T) {
 	require.Empty(t, till.told(), "a line that its key may not see must not wake it")
 
 	ws.Touch(1)
-	ws.Tell(&till.Watcher, client.ReadNow)
+	ws.Tell(&till.Watcher, transport.ReadNow)
 	require.Equal(t, []*Watcher{&phone.Watcher}, ws.Stirred())
-	ws.Tell(&phone.Watcher, client.ReadNow)
+	ws.Tell(&phone.Watcher, transport.ReadNow)
 	require.Empty(t, other.told())
 	require.Equal(t, []protocol.AccountID{2}, ws.Accounts())
 }
@@ -70,7 +70,7 @@ func TestAMemberHasOneSeatForEachKeyAndNoMoreByChangingKeys(t *testing.T) {
 	for range 100 {
 		require.True(t, new(caller).watch(ws, 1, 1).seated)
 	}
-	require.Equal(t, []any{1, []client.Word{client.NoSeat}}, []any{ws.Seated(), first.told()})
+	require.Equal(t, []any{1, []transport.Word{transport.NoSeat}}, []any{ws.Seated(), first.told()})
 	for n := range 100 {
 		new(caller).watch(ws, 1, n)
 	}
@@ -88,13 +88,13 @@ func TestEveryWaitEndsOnceAndWithinOneCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ws := NewWatchers()
 		paid, patient := new(caller).watch(ws, 1, 1), new(caller).watch(ws, 2, 2)
-		ws.Tell(&paid.Watcher, client.ReadNow)
-		ws.Tell(&paid.Watcher, client.ReadNow)
-		time.Sleep(client.LongestCall + time.Millisecond)
+		ws.Tell(&paid.Watcher, transport.ReadNow)
+		ws.Tell(&paid.Watcher, transport.ReadNow)
+		time.Sleep(transport.LongestCall + time.Millisecond)
 		till, phone := new(caller).watch(ws, 1, 1), new(caller).watch(ws, 1, 3)
 		ws.SendAway()
 		time.Sleep(2 * time.Hour)
-		require.Equal(t, [][]client.Word{{client.ReadNow}, {client.NotYet}, {client.NoSeat}, {client.NoSeat}}, [][]client.Word{paid.told(), patient.told(), till.told(), phone.told()})
+		require.Equal(t, [][]transport.Word{{transport.ReadNow}, {transport.NotYet}, {transport.NoSeat}, {transport.NoSeat}}, [][]transport.Word{paid.told(), patient.told(), till.told(), phone.told()})
 		require.Zero(t, ws.Seated()+len(ws.Accounts()))
 	})
 }

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/transport"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -22,33 +22,33 @@ const (
 )
 
 // Wait seats a device until its statement has news, or advises it at once.
-func (s *Service) Wait(ctx context.Context, wait client.Wait, caller api.Waiter) (_ client.Advice, err error) {
+func (s *Service) Wait(ctx context.Context, wait transport.Wait, caller api.Waiter) (_ transport.Advice, err error) {
 	defer func() { s.Metrics.CountRequest("wait", err) }()
 	if _, err := s.Serving(); err != nil {
-		return client.Advice{}, err
+		return transport.Advice{}, err
 	}
 	q, release, err := s.takeQuery(ctx, wait.Query)
 	if err == nil {
 		q, err = watchOf(q)
 	}
 	if release(); err != nil {
-		return client.Advice{}, err
+		return transport.Advice{}, err
 	}
 	pass, err := s.admit(q, len(wait.Query))
 	if err != nil {
-		return client.Advice{}, err
+		return transport.Advice{}, err
 	} else if pass.Reader.IsSteward() {
-		return client.Advice{}, protocol.Errorf(protocol.NotAllowed, "only a member's key may wait for news")
+		return transport.Advice{}, protocol.Errorf(protocol.NotAllowed, "only a member's key may wait for news")
 	}
 	watcher, certified := &admission.Watcher{Pass: pass, Query: q, Caller: caller}, s.Replica.Certified()
 	if s.hasNews(ctx, watcher) {
-		return client.Advice{Word: client.ReadNow}, nil
+		return transport.Advice{Word: transport.ReadNow}, nil
 	}
 	// The news of any blocks since then may have gone round before it sat down.
 	if s.Gate.Watchers.Seat(watcher, wait.For) && s.Replica.Certified() != certified {
 		s.Gate.Watchers.Touch(pass.Reader.Account)
 	}
-	return client.Advice{Word: client.NoSeat}, nil // which is not sent if it has one
+	return transport.Advice{Word: transport.NoSeat}, nil // which is not sent if it has one
 }
 
 // watchOf keeps only what a wait needs of its query, so that a seat takes little memory whatever its caller sent.
@@ -103,7 +103,7 @@ func (s *Service) SpreadNews(ctx context.Context) error {
 		for _, w := range watchers.Stirred() {
 			checks.Go(func() error {
 				if s.hasNews(ctx, w) {
-					watchers.Tell(w, client.ReadNow)
+					watchers.Tell(w, transport.ReadNow)
 				}
 				return nil
 			})
