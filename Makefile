@@ -1,8 +1,8 @@
 # Building and testing need only Go and make.
 
 GO        ?= go
-# TESTFLAGS=-race finds data races, such as journal/bugs/975-a-late-reply-races-with-a-backward-fetch.md; that gain was not
-# measured. It is off since it needs cgo and slows the tests. CI turns it on; do so too after changing concurrent code.
+# TESTFLAGS=-race finds data races, such as journal/bugs/975-a-late-reply-races-with-a-backward-fetch.md.
+# It is off since it needs cgo and slows the tests. CI turns it on; do so too after changing concurrent code.
 TESTFLAGS ?=
 DIR       ?= playground
 PORT      ?= 7400

@@ -13,7 +13,7 @@ fi
 mbit=$1 bin=${BIN:-$PWD/bin} dir=$(mktemp -d) nodes=(0 1 2 3 4 5 6)
 shift
 # KEEP=1 leaves the nodes' folders to be examined. It is off to spare the disk; set it to
-# explain a bad run. Its gain was not measured, and no journal entry discusses it.
+# explain a bad run.
 trap 'kill $(jobs -p) 2>/dev/null; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EXIT
 
 mkdir -p /run/netns && mount -t tmpfs none /run/netns

@@ -17,8 +17,7 @@ type NewDevice struct {
 	Name   string `json:"name"`   // gets a number if another device has it
 	Online bool   `json:"online"` // see device.SetOnline
 	// ReceiveOnly is for a till that staff use: the ledger never gives it a grant.
-	// It is off since such a device cannot even refund. Its gain was not measured;
-	// journal/market-day.md has what trying such tills showed.
+	// It is off since such a device cannot even refund. journal/market-day.md has what trying such tills showed.
 	ReceiveOnly bool `json:"receiveOnly,omitzero"`
 	// Replaces are devices that are gone, and are reported lost. If one was the main device, the new one is.
 	Replaces []protocol.DeviceID `json:"replaces,omitzero"`

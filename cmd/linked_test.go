@@ -15,7 +15,7 @@ import (
 )
 
 // -update saves editing the lists by hand. It is off since the test would then accept any import. Turn it on after a deliberate
-// one, and read the difference. Its gain was not measured; journal/binary-size.md says why the lists are checked.
+// one, and read the difference. journal/binary-size.md says why the lists are checked.
 var update = flag.Bool("update", false, "rewrite the lists in testdata")
 
 const ourModule = "ferrowmere.coop/tallyline"

@@ -10,8 +10,7 @@ services:
     stop_grace_period: 90s
     cap_drop: [ALL]
     cap_add: [NET_BIND_SERVICE]
-    # Core dumps would help to explain a crash, but stay off on any node with a real key. Their
-    # gain was not measured, and no journal entry discusses them.
+    # Core dumps would help to explain a crash, but stay off on any node with a real key.
     ulimits: {nofile: 65536, core: 0} # A core dump would hold the node's key.
     volumes: ["tallyline:/var/lib/tallyline"]
 
@@ -28,7 +27,7 @@ services:
   alertmanager:
     image: prom/alertmanager:v0.27.0
     # The empty cluster address turns off Alertmanager's clustering, which would let a second one take over, but
-    # opens a port. Set it only if you run several. Its gain was not measured, and no journal entry discusses it.
+    # opens a port. Set it only if you run several.
     command: [--config.file=/etc/prometheus/alertmanager.yml, --storage.path=/alertmanager, "--web.listen-address=127.0.0.1:9093", --cluster.listen-address=]
     network_mode: host
     restart: unless-stopped

@@ -31,7 +31,7 @@ type stallHeader struct {
 }
 
 // Terms are what a payee takes on a receipt alone. A zero field sets no limit.
-// Terms bound what a cheat can cost a till; that gain was not measured. There are none by default, since they also
+// Terms bound what a cheat can cost a till. There are none by default, since they also
 // hold up honest payers who have no signal. Set them for large sales to strangers (journal/names.md, "Terms").
 type Terms struct {
 	Most protocol.Amount `json:"most,omitzero"` // the largest payment that it takes unconfirmed

@@ -178,7 +178,7 @@ func TestLong_AStrangersUnfinishedTLSMessagesCannotFillANodesMemory(t *testing.T
 	message := append([]byte{certificate, 4, 0, 0}, make([]byte, 16*14336)...)
 	ramp := 30 * time.Second
 	// This shows the attack on a thin line. It is off since the flood then takes 280 s and not 30. Set it after a change to the door's
-	// timeouts. Its gain was not measured; journal/bugs/201-memory-beneath-the-parsers.md has the attack, but not this variable.
+	// timeouts. journal/bugs/201-memory-beneath-the-parsers.md has the attack, but not this variable.
 	if os.Getenv("TALLYLINE_TEST_SLOWLY") != "" {
 		ramp = 280 * time.Second
 	}

@@ -29,7 +29,7 @@ type Nodes struct {
 }
 
 // A Fault is how a node fails or lies. The zero Fault is none.
-// Set a field to test a client against that fault. None has a gain to measure, and no journal entry discusses them.
+// Set a field to test a client against that fault.
 type Fault struct {
 	Down    error                        // what it says to everything
 	Lenient bool                         // it passes over a fork below the tip

@@ -99,7 +99,7 @@ func (f *machineFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&o.NodeBinary, "node-binary", "", "the tallyline-node to test (default: the one beside this program, or on the PATH)")
 	flags.StringVar(&o.Dir, "dir", "", "where to make the run's folder (default: the temporary folder)")
 	// --keep leaves the nodes' disks and the record to be examined. It is off so that good runs do not fill the disk.
-	// Turn it on to audit or restart that committee. Its gain was not measured, and no journal entry discusses it.
+	// Turn it on to audit or restart that committee.
 	flags.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if all went well")
 }
 

@@ -50,7 +50,7 @@ which must have no accounts, and leaves the faults to you.`,
 	flags.StringVar(&f.key, "key", "", "with --charter: the `file` of a steward's key that is enough by itself")
 	flags.DurationVar(&f.length, "for", time.Minute, "with --charter: how long to trade")
 	// --liars keeps known liars' answers from being held against the committee. It is empty since excusing an honest node
-	// could hide a bug. Name only nodes that were made to lie. It has no gain to measure, and no journal entry discusses it.
+	// could hide a bug. Name only nodes that were made to lie.
 	flags.IntSliceVar(&f.liars, "liars", nil, "with --charter: the `nodes` that lie")
 	cmd.MarkFlagsRequiredTogether("charter", "key")
 	return cmd

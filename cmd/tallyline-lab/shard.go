@@ -240,10 +240,10 @@ func checkCommand() *cobra.Command {
 	output.addTo(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "a steward's key `file`")
 	// --partial saves a run that lost a machine. It is off since the missing devices' own conduct then goes unjudged. Turn it
-	// on only if a shard's record is gone for good. Its gain was not measured (journal/a-process-for-each-device.md).
+	// on only if a shard's record is gone for good (journal/a-process-for-each-device.md).
 	cmd.Flags().BoolVar(&partial, "partial", false, "if some shards' records are missing, judge all that can be judged without them")
 	// --liars keeps known liars' answers from being held against the committee. It is empty since excusing an honest node
-	// could hide a bug. Name only nodes that were made to lie. It has no gain to measure, and no journal entry discusses it.
+	// could hide a bug. Name only nodes that were made to lie.
 	cmd.Flags().IntSliceVar(&liars, "liars", nil, "the `nodes` that lied, by their places in the present committee")
 	cli.Require(cmd, "key")
 	return cmd

@@ -45,7 +45,7 @@ docs/lab.md lists what is assumed of members' devices, signal and credit limits.
 	// seed 11). It is 0 since the device in hand is the harder case. Set it to model members who carry several.
 	flags.Float64Var(&o.Switch, "switch", 0, "the `share` of days on which a member's other devices are at hand")
 	// --stay keeps idle members' wallets syncing. It is off since a trace says nothing of a member after the last trade.
-	// Turn it on to see how much the result rests on that. Its gain was not measured, and no journal entry discusses it.
+	// Turn it on to see how much the result rests on that.
 	flags.BoolVar(&o.Stay, "stay", false, "members go on opening their wallets after their last trade")
 	// --no-reserve and --unasked gain nothing, and are off since the replay assumes a funded reserve
 	// and members who say that they have signal. Turn one on to see what that assumption is worth:

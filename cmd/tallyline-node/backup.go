@@ -66,7 +66,7 @@ which each operator must put under "mirrors" in the node's config.json.`,
 	cmd.Flags().StringVar(&from, "dir", "", "the node's folder")
 	cmd.Flags().StringVar(&to, "to", "", "the backup's folder: a new one, or this node's last backup")
 	// --no-key lets an outsider audit with no secret. It is off since such a copy does not guard the key. Turn it on for
-	// a copy that goes to an auditor. Its gain was not measured; journal/audit.md says why an audit needs no key.
+	// a copy that goes to an auditor. journal/audit.md says why an audit needs no key.
 	cmd.Flags().BoolVar(&noKey, "no-key", false, "make a copy for an auditor: it has every payment but no secret key")
 	// --follow brings what a loss of all disks costs from a day down to about a second (journal/mirrors.md). It is off since a
 	// mirror does not guard a node's key. Run one, on a machine of its own, beside the operators' backups.

@@ -55,8 +55,8 @@ where it listens.`,
 	cmd.Flags().Uint16Var(&f.port, "port", 7401, "the first of its ports")
 	cmd.Flags().Uint16Var(&f.webPort, "web-port", 443, "the port for browsers")
 	// --acme gets and renews the web certificate unattended. It is off since it accepts an authority's terms, and needs a
-	// public name and port 443. Turn it on for a public node with no certificate of its own. Its gain was not measured,
-	// and only a test authority was tried (journal/bugs.md, "No web certificate came from an ACME authority").
+	// public name and port 443. Turn it on for a public node with no certificate of its own.
+	// Only a test authority was tried (journal/bugs.md, "No web certificate came from an ACME authority").
 	cmd.Flags().BoolVar(&f.acme, "acme", false, "get the web certificate from Let's Encrypt, accepting its terms")
 	cmd.Flags().StringVar(&f.certificate.CertFile, "cert", "", "the web certificate's `FILE`, in PEM")
 	cmd.Flags().StringVar(&f.certificate.KeyFile, "cert-key", "", "the `FILE` with that certificate's key")

@@ -38,7 +38,7 @@ if it cannot safely go on, as when its disk is full. With --json, logs are JSON.
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder, as init and join made it")
 	// The debug level adds detail for tracing a fault; turn it on only for that. It is off so that the log
-	// keeps to what an operator must read. Its gain was not measured, and no journal entry discusses the flag.
+	// keeps to what an operator must read.
 	cmd.Flags().StringVar(&levelName, "log-level", "info", "debug, info, warn or error")
 	cli.Require(cmd, "dir")
 	return cmd

@@ -57,7 +57,7 @@ A node that you kill stays down until you start it with "run".`,
 	// 11). It is 0 since an advance may never be repaid (journal/lost-devices.md). Set it to what the cooperative can bear to lose.
 	flags.Var((*cli.Amount)(&o.reserve), "reserve", "the most that the reserve may lend against lost devices; at 0, what they carried stays tied up")
 	// --no-demo founds an empty ledger, with no credit given away. It is off so that a first try has accounts to pay with.
-	// Turn it on for scripts, or to open your own. Its gain was not measured (journal/bugs.md, "`up` could give credit away").
+	// Turn it on for scripts, or to open your own (journal/bugs.md, "`up` could give credit away").
 	flags.BoolVar(&o.noDemo, "no-demo", false, "open no demo accounts")
 	cli.Require(cmd, "dir")
 	return cmd

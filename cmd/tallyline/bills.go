@@ -60,7 +60,7 @@ device, print it again from the new one.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	// --standing makes one code serve every customer. It is off since nothing then stops a payer from paying it twice. Turn it
-	// on for a printed code or a fare. Its gain was not measured; journal/market-day.md says which till takes its receipts.
+	// on for a printed code or a fare. journal/market-day.md says which till takes its receipts.
 	standing := cmd.Flags().Bool("standing", false, "make a request that can be paid again and again, such as a fare")
 	id := cmd.Flags().String("id", "", "your own `NAME` for the bill; the same name gives the same bill again")
 	note := cmd.Flags().String("note", "", "a `TEXT` that tells the payer what it is for")

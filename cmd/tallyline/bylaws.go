@@ -92,7 +92,7 @@ This machine draws the new secret, seals it to each present node, and forgets it
 Each device seals to it from its next sync. Receipts under any older secret still settle.`,
 	}, func() (steward.Amendment, error) { return steward.Amendment{NewSecret: true}, nil })
 	// --again allows a second new secret within a day. It is off so that running the command again makes no second handover. Turn
-	// it on if the new secret may have leaked too. Its gain was not measured (journal/bugs/302-a-correction-sends-the-mistake.md).
+	// it on if the new secret may have leaked too (journal/bugs/302-a-correction-sends-the-mistake.md).
 	cmd.Flags().Bool("again", false, "draw another although the last handover, less than a day ago, drew one")
 	return cmd
 }

@@ -23,11 +23,11 @@ The monthly amount first falls due on the next first of a month; "levy charge" c
 		Args: cobra.NoArgs,
 	}
 	// Dues give the cooperative an income. A new ledger has none, since they are the members' to decide; set
-	// them once they have. Their gain was not measured. journal/dues.md has their design and what they cost.
+	// them once they have. journal/dues.md has their design and what they cost.
 	monthly := cmd.Flags().String("monthly", "", "the `AMOUNT` that falls due on the first of each month")
 	percent := cmd.Flags().String("percent", "", "the share of each sale, as a percentage `P` like 1.5")
 	// --now brings the first month's dues in at once. It is off so that a mistyped amount can be corrected before it reaches
-	// anybody. Turn it on once the amount is checked, if this month is owed. Its gain was not measured (journal/dues.md).
+	// anybody. Turn it on once the amount is checked, if this month is owed (journal/dues.md).
 	now := cmd.Flags().Bool("now", false, "also charge one month at once, as levy charge does")
 	ref := cmd.Flags().String("ref", "", "with --now: the `NAME` under which that month is charged once (default: the present month, like 2027-01)")
 	return online(draftable(cmd), byStewards, func(s *session, _ []string) (cli.Result, error) {

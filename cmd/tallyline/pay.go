@@ -51,7 +51,7 @@ only if the rows add up to that; a file that could be read in two ways needs it.
 	}
 	ref := cmd.Flags().String("ref", "", "a short `TEXT` for both statements; one that does not fit is refused")
 	// --part lets several devices share a bill that none can pay alone. It is off so that no bill is underpaid by mistake. Turn it
-	// on when the grant is too small and there is no signal. Its gain was not measured (journal/fewer-cases.md, "Parts").
+	// on when the grant is too small and there is no signal (journal/fewer-cases.md, "Parts").
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
 	// --anyway is for a request that is held by a device which cannot sync. It is off because that device may have paid (journal/paying-once.md).
 	anyway := cmd.Flags().Bool("anyway", false, "pay a request even if another of the account's devices has begun to")

@@ -29,8 +29,8 @@ confirmed and that no archive holds are then lost; read the runbook first.`,
 		Args:    cobra.NoArgs,
 	})
 	// --accept-loss recovers with fewer than 2f+1 intact archives, and --without leaves a node and its archive out. They
-	// are off since confirmed payments may be lost. Turn them on only when no more archives can be had. Their gain,
-	// a committee that runs again, was not measured as a figure; journal/restart.md has the trials.
+	// are off since confirmed payments may be lost. Turn them on only when no more archives can be had.
+	// They gain a committee that runs again; journal/restart.md has the trials.
 	var terms steward.Terms
 	cmd.Flags().BoolVar(&terms.AcceptLoss, "accept-loss", false, "go on although confirmations may be lost")
 	cmd.Flags().StringArrayVar(&terms.Without, "without", nil, "the `NAME` of a node that will not take part")

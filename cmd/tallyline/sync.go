@@ -38,7 +38,7 @@ func syncCommand() *cobra.Command {
 	var want protocol.Amount
 	// --want fixes what the device carries, even out of the credit that is kept free. It is off since a
 	// fixed amount is kept from the account's other devices. Set it before a known large payment with no
-	// signal. Its gain was not measured; journal/grant-sizing.md has the sizing that it overrides.
+	// signal. journal/grant-sizing.md has the sizing that it overrides.
 	cmd.Flags().Func("want", wantHelp, func(text string) (err error) {
 		want, err = device.ParseWant(text)
 		return err

@@ -23,7 +23,7 @@ until it has synced. A receipt that does not meet them is kept as pending.`,
 		Args: cobra.NoArgs,
 	}
 	// --most and --age bound what a cheat can cost this till. They are off since they also hold up honest payers who have
-	// no signal. Set them for large sales to strangers. Their gain was not measured (journal/names.md, "Terms").
+	// no signal. Set them for large sales to strangers (journal/names.md, "Terms").
 	var most cli.Amount
 	var age cli.Duration
 	cmd.Flags().Var(&most, "most", "the largest payment to take unconfirmed; 0 takes none")

@@ -108,7 +108,7 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	// A profile shows where a node's time goes. It is off since it disturbs the trial; set it to
-	// explain a slow one. Its gain was not measured, and no journal entry discusses it.
+	// explain a slow one.
 	if profile := os.Getenv(profileEnv); profile != "" && n.Index == trialNodes-2 {
 		file, _ := os.Create(profile)
 		pprof.StartCPUProfile(file)

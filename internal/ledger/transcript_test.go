@@ -19,7 +19,7 @@ import (
 )
 
 // -update saves writing the answers by hand. It is off since the test would then accept any answer. Turn it on after
-// a deliberate change of a rule, and read the difference. Its gain was not measured (journal/frozen-data.md).
+// a deliberate change of a rule, and read the difference (journal/frozen-data.md).
 var update = flag.Bool("update", false, "rewrite what follows each => in testdata/*.txt")
 
 // TestTranscripts plays the scenarios in testdata. Its README explains them.

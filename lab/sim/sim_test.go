@@ -32,7 +32,7 @@ var (
 	jobs  = flag.Int("jobs", min(runtime.GOMAXPROCS(0), 6), "how many seeds to run at once")
 	// -logs keeps a failure's story, and -stop ends a sweep at the first failure of a kind. They
 	// are off so that a test writes nothing and runs every seed. Set them for a long sweep, or
-	// to hunt a planted bug. Their gain was not measured, and no journal entry discusses them.
+	// to hunt a planted bug.
 	logs   = flag.String("logs", "", "a folder for the logs of seeds that fail, and of a seed that is run alone")
 	stopAt = flag.String("stop", "", "start no more seeds once one has failed in one of these ways, such as 'fork halt'")
 	// -needs makes a planted bug some ten times cheaper to find (journal/simulation.md). It is off since a sweep must run every seed.

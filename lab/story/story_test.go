@@ -22,7 +22,7 @@ var (
 
 	villages = flag.Uint64("villages", 2, "how many seeds of the village to play")
 	// -tell shows what passing stories do. It is off since that buries a failure. Turn it on
-	// with one seed. Its gain was not measured, and no journal entry discusses it.
+	// with one seed.
 	tell = flag.Bool("tell", false, "print every story")
 )
 

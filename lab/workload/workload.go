@@ -46,7 +46,7 @@ type Event struct {
 	Times int      `json:"times"`
 	Every Draw     `json:"every"`
 	// Together has an account's devices act at once, and so contend for its credit. It is off since they usually act
-	// apart. Set it to test that race. It has no gain to measure, and no journal entry discusses it.
+	// apart. Set it to test that race.
 	Together bool     `json:"together,omitempty"`
 	Who      []string `json:"who,omitzero"`
 	Slots    []int    `json:"slots,omitzero"`
@@ -55,7 +55,7 @@ type Event struct {
 	To       []string `json:"to,omitzero"`
 	Skew     *float64 `json:"skew,omitempty"`
 	// Unopened sends a share of spends to no account. It is 0 since such spends are rare; set it
-	// to test bounces. It has no gain to measure, and no journal entry discusses it.
+	// to test bounces.
 	Unopened float64 `json:"unopened,omitempty"`
 	By       *Draw   `json:"by,omitempty"`
 	Nodes    []int   `json:"nodes,omitzero"`

@@ -59,8 +59,8 @@ func (c Chain) genesis() (state.State, error) {
 		ChainID:       c.name(),
 		InitialHeight: int64(c.First),
 		GenesisTime:   c.Start.UTC(),
-		// The defaults leave vote extensions off. They would let a vote carry data, which nothing here needs, so no gain
-		// was measured. Turn them on only with a bound: liars once filled a log with them (journal/saving-the-lock.md).
+		// The defaults leave vote extensions off. They would let a vote carry data, which nothing here needs.
+		// Turn them on only with a bound: liars once filled a log with them (journal/saving-the-lock.md).
 		ConsensusParams: types.DefaultConsensusParams(),
 	}
 	// CometBFT sets aside 3.3 KB for each node's vote, in case it is post-quantum, and panics if the digests then lack
@@ -70,7 +70,7 @@ func (c Chain) genesis() (state.State, error) {
 		doc.ConsensusParams.Block.MaxBytes += types.MaxCommitBytes(len(c.Nodes))
 	}
 	// Evidence in blocks would put a double vote on the chain's record. Turn it on, with a real pool in voter.go,
-	// only if nodes come to stake something. Its gain was not measured, and no journal entry discusses it.
+	// only if nodes come to stake something.
 	doc.ConsensusParams.Evidence.MaxBytes = 0 // Nodes stake nothing, so there is nothing to take from a liar.
 	for _, id := range c.Nodes {
 		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: ed25519.PubKey(id[:]), Power: votingPower})

@@ -71,7 +71,7 @@ func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration
 	c.TimeoutPrevote, c.TimeoutPrevoteDelta = tempo.Least.Vote, 0
 	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = tempo.Least.Vote, 0
 	c.TimeoutCommit = 0
-	// Empty blocks without a break would keep the ledger's time fresher, which was not measured. They are off since each
+	// Empty blocks without a break would keep the ledger's time fresher. They are off since each
 	// costs about 35 KB of traffic (journal/idle-traffic.md). For a fresher time, shorten the heartbeat instead.
 	c.CreateEmptyBlocks, c.CreateEmptyBlocksInterval = false, heartbeat
 	// Votes and proposals are pushed as they are signed; CometBFT's polling only mends what that misses.

@@ -29,7 +29,6 @@ type Options struct {
 	Now func() time.Time
 	// Unchecked takes commands' signatures on trust, for speed.
 	// It is off so that tests meet the real checks. Set it for long replays of honest devices.
-	// Its gain was not measured, and no journal entry discusses it.
 	Unchecked bool
 }
 

@@ -43,13 +43,13 @@ type Config struct {
 	// Dial maps a peer's address in the charter to the one to use instead,
 	// such as a private network's or a tunnel's.
 	// It is empty since the charter's addresses usually serve. Set it if this node cannot reach
-	// one. Its gain was not measured, and no journal entry discusses it.
+	// one.
 	Dial map[string]string `json:"dial,omitempty"`
 	// Seeds are present nodes to ask for the handovers, by key and peer
 	// address. A new node needs them once the charter's own
 	// nodes have all left or moved.
-	// It is empty since the charter and peers.json usually name enough nodes, and a seed goes stale. Its gain was
-	// not measured (journal/bugs/126-wiped-node-knows-nobody.md, journal/bugs/109-status-says-two-to-spare.md).
+	// It is empty since the charter and peers.json usually name enough nodes, and a seed goes stale
+	// (journal/bugs/126-wiped-node-knows-nobody.md, journal/bugs/109-status-says-two-to-spare.md).
 	Seeds map[protocol.PublicKey]string `json:"seeds,omitempty"`
 	// Mirrors may fetch the archive, by key and address. With one, losing every node's disk costs about a second of blocks
 	// (journal/mirrors.md). It is empty since a mirror sees every payment. Name each one that the stewards have approved.

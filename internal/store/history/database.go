@@ -111,7 +111,7 @@ func (d *database) open() error {
 		ReadOnly:           d.readOnly,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// The archive is the index's write-ahead log.
-		// Pebble's own would shorten the replay after a crash, which was not measured. Turn it on only if the index
+		// Pebble's own would shorten the replay after a crash. Turn it on only if the index
 		// comes to hold something that the archive lacks (journal/history-index.md, "No write-ahead log").
 		DisableWAL:                  true,
 		MemTableSize:                32 << 20,

@@ -16,8 +16,7 @@ const module = "ferrowmere.coop/tallyline"
 
 // built is the folder in which make has just built the commands, once for all packages.
 // Under a plain `go test` it is empty, and each package builds its own in dir.
-// Set it only to commands that were just built, or tests run stale ones. The time that it
-// saves was not measured alone, and no journal entry discusses it.
+// Set it only to commands that were just built, or tests run stale ones.
 var built = os.Getenv("TALLYLINE_TEST_BIN")
 
 var dir string
@@ -64,7 +63,7 @@ func Need(t testing.TB, names ...string) string {
 		}
 	}
 	// CI keeps a missing program from hiding a test. It is unset so that Go alone can run the tests;
-	// set it where all are installed. Its gain was not measured, and no journal entry discusses it.
+	// set it where all are installed.
 	if os.Getenv("CI") != "" {
 		t.Fatalf("%s is not installed, and CI may skip no test", names[0])
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // -screenshots shows what a test saw. It is off since pictures take time and disk. Set it after changing a
-// screen, or to examine a failure. Its gain was not measured, and no journal entry discusses it.
+// screen, or to examine a failure.
 var screenshots = flag.String("screenshots", "", "a folder in which to save a picture of each screen that the tests name")
 
 var jargon = regexp.MustCompile(`(?i:escrow|quorum)|undefined|\bnull\b|NaN|\[object`)

@@ -81,7 +81,7 @@ function nameDevice({ key, invited, devices = undefined }) {
   const others = old ? old.choices : notice("info", t.join.onlyDevice);
   // Both choices start off. "Always has signal" cut refusals in town from 3.58% to 1.07%
   // (journal/grant-sizing.md), but the device then carries little, so it is only for one that does. receiveOnly
-  // keeps staff from spending, and from refunding; its gain was not measured (journal/market-day.md).
+  // keeps staff from spending, and from refunding (journal/market-day.md).
   const staff = { name: "receiveOnly", ...t.join.receiveOnly, ...(state.rules < 2 && { detail: t.join.seesAll }) };
   const fields = [nameField(), others, signalChoice(false), old && choices(t.join.staff, "checkbox", [staff], t.till.printAgain)];
   return { title: t.join.nameTitle, back: "home", body: form({ fields, label: t.join.start, submit }) };

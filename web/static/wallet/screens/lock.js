@@ -11,7 +11,7 @@ import { go } from "../shell.js";
 import { change, refresh, startOver, state } from "../state.js";
 import { syncSoon } from "../sync.js";
 
-// A lock keeps whoever holds the phone from paying; that gain was not measured. It is off until the member
+// A lock keeps whoever holds the phone from paying. It is off until the member
 // sets it, since a locked wallet cannot sync. Set it on a phone that others can reach (journal/keys.md).
 const lockAfterMs = 2 * 60 * 1000;
 const clockSlackMs = 2000;
