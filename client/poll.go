@@ -165,7 +165,7 @@ func (p *poll[T]) undecided(cause error, trouble Trouble) error {
 	case trouble != NotAnswering:
 		why = "no answer came in time, perhaps because the signal is weak"
 	}
-	err := undecidedError{refusal: protocol.Errorf(protocol.Unavailable, "%s; nothing is lost, so try again later", why), cause: cause, down: down}
+	err := undecidedError{refusal: protocol.Errorf(protocol.Unavailable, "%s; nothing is lost, so try again later", why), cause: cause}
 	if r := p.commonest(protocol.NotCleared); r != nil {
 		err.uncleared = protocol.Errorf(protocol.NotCleared, "%s reports: %.4000s", p.committee.Nodes[r.node].Name, r.err)
 	}
@@ -188,7 +188,6 @@ func (p *poll[T]) commonest(code protocol.Code) (best *reply[T]) {
 // An undecidedError has its refusal's message, and wraps both that and its context's error.
 type undecidedError struct {
 	refusal, cause error
-	down           int // nodes that were tried, and not reached
 	// uncleared is one node's reason why a change of committee is not cleared. It may be false, so only the steward who asked sees it.
 	uncleared error
 }

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -84,23 +83,14 @@ func (d *Device) SetTerms(t Terms) error {
 	})
 }
 
-// A Till says how a device takes payments, and what it lacks for that.
+// A Till says how a device takes payments.
 type Till struct {
 	Terms Terms
-	InUse bool // it has asked for a payment, or been shown a receipt
-	// StoppedSince is the time from which it has yet to hear of barred and lost devices.
-	StoppedSince protocol.Time
 }
 
 // Till returns how the device takes payments.
 func (d *Device) Till() (Till, error) {
-	return get(d, func() (till Till, err error) {
-		s := d.ownStall()
-		if till = (Till{Terms: s.Terms, InUse: s.Asked, StoppedSince: d.stoppedSince()}); !s.Asked {
-			err = d.consult(func(t *sales.Table) { till.InUse = t.HasTaken })
-		}
-		return till, err
-	})
+	return get(d, func() (Till, error) { return Till{Terms: d.ownStall().Terms}, nil })
 }
 
 // NeedsName reports whether the device lacks a name card, or has one from a committee

@@ -203,9 +203,6 @@ func (s *Service) save(c *call, id string, draft member.Draft) (any, error) {
 	return answer, err
 }
 
-// LongestWait is the most seconds for which a call may wait for an event.
-const LongestWait = 50
-
 type events struct {
 	Events []member.Event `json:"events"`
 	Cursor string         `json:"cursor"`

@@ -82,10 +82,9 @@ type Config struct {
 
 // Status is how an engine is doing.
 type Status struct {
-	Height  uint64 // of the last block decided
-	Voting  bool   // whether it has voted at a recent height, in this run
-	Peers   int    // connected
-	Waiting int    // bytes submitted here and not yet sequenced
+	Height uint64 // of the last block decided
+	Voting bool   // whether it has voted at a recent height, in this run
+	Peers  int    // connected
 	// Silent are the peers that have sent it no vote at any recent height.
 	Silent []peer.ID
 	// Skew is how far its clock is ahead of the median of the committee's.

@@ -94,7 +94,6 @@ func (e *Engine) setBlocks(blocks *blocklog.Log) {
 // Status may be called at any time.
 func (e *Engine) Status() Status {
 	var status Status
-	status.Waiting = e.outbox.WaitingBytes()
 	if v := e.voter.Load(); v != nil {
 		status.Height = uint64(v.Chain.Decided(v.Blocks))
 		status.Voting, status.Silent = v.Activity()

@@ -51,7 +51,7 @@ type Config struct {
 
 	// Intercept, if set, sees each message on its way out, requests and replies included. It returns
 	// what to send instead (nil for nothing) and how long to hold it. It must not change the original.
-	// Like Opened, it is only for tests and liars, and nil in service. It has no gain to measure (journal/liars.md).
+	// Like Opened, it is only for tests and liars, and nil in service (journal/liars.md).
 	Intercept func(to ID, topic Topic, message []byte) ([]byte, time.Duration)
 	// Opened, if set, is given each new link, so that a test can send on it. It must not call the mesh.
 	Opened func(link *Link, topic Topic, inbound bool)
@@ -298,7 +298,6 @@ func (m *Mesh) carry(link *Link, conn *tls.Conn, trip time.Duration) {
 		m.carrying[link.Peer] += change
 		if change > 0 {
 			m.sightings[sighting{link.Peer, link.inbound}] = door.AddressOf(conn)
-			link.socket = socket(conn)
 			link.liveness.peer.heard.touch()
 			link.liveness.peer.linked.touch()
 		}

@@ -114,12 +114,5 @@ func (o *Outbox) sequenced(done bundle.Load, others []uint64) {
 	o.waiting = bundle.Load{Commands: max(o.waiting.Commands-done.Commands, 0), Bytes: max(o.waiting.Bytes-done.Bytes, 0)}
 }
 
-// WaitingBytes is the size of the commands that were added and are not yet sequenced.
-func (o *Outbox) WaitingBytes() int {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.waiting.Bytes
-}
-
 // ErrBusy means that the node already has as many commands waiting as it can finish soon.
 var ErrBusy = errors.New("too many commands are waiting for consensus")
