@@ -56,7 +56,7 @@ func eachVersion(t *testing.T, test func(*testing.T, frozen)) {
 }
 
 // -freeze is for the release of a new version. It is off since new files prove nothing about old ones.
-// It has no gain to measure; journal/frozen-data.md says what the files guard.
+// journal/frozen-data.md says what the files guard.
 var freeze = flag.String("freeze", "", "freeze this build's data in a `folder` that does not exist yet")
 
 func TestFreezeANewVersion(t *testing.T) {

@@ -6,7 +6,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 
 Language models did all of this work. Each *tester*, *reviewer*, *finder* or *second reader* on these pages is a model, and not a person.
 
-Older pages keep the names of their time. The consensus package was `internal/order`, and its work *ordering*; the lab was in `internal/lab`.
+Older pages keep the names of their time. The consensus package was `internal/order`, and its work *ordering*; the lab was in `internal/lab`, and older patches know `app` as `internal/app`.
 A *window* is now the block log, a *term* a session, a *mark* a short hash, and a device's *claim* its demand. [The glossary](../docs/glossary.md) has today's words.
 
 ## Money
@@ -144,6 +144,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The first measurements](first-measurements.md) | Every run of the first version, whose devices held no receipts. |
 | [The real reconnect](the-real-reconnect.md) | The whole burst with its receipts, on separate machines: what held, and the two ways in which it broke. |
 | [The second measurements](second-measurements.md) | Every run after the sync was rebuilt, with the misses, and against earlier versions. |
+| [The layers](layers.md) | All of `internal/` is below the client. What could still be deleted, and why the sync's code has grown. |
 | [What the restructuring, upgrades and dues cost](cost-of-restructuring.md) | The same waits and CPU, a little more memory, and more lines. A monthly charge costs some devices a second request. |
 | [The checks after the fixes](checks-after-the-fixes.md) | What was run, what failed, and what was not run. |
 | [What the fixes cost together](cost-of-the-fixes.md) | Before and after the fixes in `bugs/`, on one machine. |

@@ -53,7 +53,7 @@ folder is then kept. docs/lab.md describes workloads and the report.`,
 	machine.addTo(cmd)
 	output.addTo(cmd)
 	// --fault tests the promises under a fault that the workload lacks. There is none by default, so that a run is just its file.
-	// Add some after a change to a node. It has no gain to measure; journal/bugs/606-the-burst-under-faults.md has such a run.
+	// Add some after a change to a node. journal/bugs/606-the-burst-under-faults.md has such a run.
 	cmd.Flags().StringArrayVar(&work.faults, "fault", nil,
 		"add a node event, as `JSON`; it may also do what a workload cannot, such as old-disk, replace or forged-syncs (see docs/lab.md)")
 	// --dues puts the collection of dues under load. It is off since a new ledger has none. Set it after a change to

@@ -34,7 +34,7 @@ type Group struct {
 	ClockOffset Draw    `json:"clock_offset"`
 	RTT         Draw    `json:"rtt_ms"`
 	// Kbits and LossPercent give devices a poor link. They are off so that a run measures the committee; set them to
-	// judge rural members' waits. They have no gain to measure. journal/transport.md compares transports on such links.
+	// judge rural members' waits. journal/transport.md compares transports on such links.
 	Kbits       *Draw   `json:"kbit_s,omitempty"`
 	LossPercent float64 `json:"loss_percent,omitempty"`
 }

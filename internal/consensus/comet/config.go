@@ -61,8 +61,8 @@ type Host interface {
 }
 
 // Parts replaces pieces of an engine, for tests that need one to misbehave. A node leaves it empty.
-// Each part lets a test or the lab stage a fault or a lie, and gains a real node nothing, so
-// there is no gain to measure. Never set one in service. See journal/liars.md.
+// Each part lets a test or the lab stage a fault or a lie, and gains a real node nothing.
+// Never set one in service. See journal/liars.md.
 type Parts struct {
 	// Reckless, while it returns true, has any vote or proposal signed, whatever was signed before.
 	Reckless func() bool
@@ -81,7 +81,7 @@ type Parts struct {
 	// LogLimits replaces the limits of the block log.
 	LogLimits blocklog.Limits
 	// Stock runs CometBFT without reviewLock, offerLockedBlock and RestartFrom, to see whether it still needs them.
-	// It is off since the committee can then halt, and has no gain to measure. Only the
+	// It is off since the committee can then halt. Only the
 	// workarounds' tests set it: run them at each upgrade of CometBFT (journal/halts.md).
 	Stock bool
 }

@@ -32,7 +32,7 @@ type Config struct {
 	// Prepare is called before each new signature, which is refused if it fails.
 	Prepare func(Position) error
 	// Reckless, while it returns true, lets anything be signed. Only tests of Byzantine nodes use it.
-	// It is off since signing twice can fork the chain, and has no gain to measure. journal/liars.md describes the liars that need it.
+	// It is off since signing twice can fork the chain. journal/liars.md describes the liars that need it.
 	Reckless func() bool
 	// Proved is a height that is proved decided. Nothing is signed below it: f+1 honest nodes have those blocks, so no
 	// vote is needed, and one could contradict a vote that an old disk has forgotten and no peer remembers.
