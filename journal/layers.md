@@ -25,10 +25,10 @@ One rule now covers both faults, and `cmd/layers_test.go` holds it: `internal/` 
 
 ## What could be deleted
 
-We expected hundreds of lines, and found about 35.
+We expected hundreds of lines, and found about 25.
 
 - `deadcode`, for Linux and for the browser, found no function that neither a program nor a test reaches.
-- A search by types for what is never read found seven fields and a constant. Two of the fields, in `device.Till`, were the last of the lobby.
+- A search by types for what is never read found seven fields and a constant, once keys of maps, stored fields and public names were set aside. Two of the fields, in `device.Till`, were the last of the lobby.
   The seats that remain serve the shop's wait for news, and the door's turns ration strangers.
 - `duplicates`, at five lines, found 40 pairs in the sync's code. Most are lists of imports or constants. The longest true one reads release 2's bills, and must not follow the present form.
 - Each place that mentions an earlier release reads its data, serves its devices, or lets old and new nodes work together during an upgrade.
