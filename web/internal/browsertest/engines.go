@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -200,9 +201,22 @@ type message struct {
 	ID            int
 	Result, Error json.RawMessage
 	Params        struct {
-		Message    string // from WebKit's page
-		TargetInfo struct{ TargetID, Type string }
+		Message     string // from WebKit's page
+		NewTargetID string
+		TargetInfo  struct {
+			TargetID, Type string
+			IsProvisional  bool
+		}
 	}
+}
+
+// newPage returns WebKit's name for the page that has taken over the tab, if the message tells of one. WebKit moves the wallet to a process
+// of its own, where it is provisional until it takes over. The two pages may be announced in either order. See journal/bugs/3900-webkits-two-pages.md.
+func (m message) newPage() string {
+	if target := m.Params.TargetInfo; target.Type == "page" && !target.IsProvisional {
+		return target.TargetID
+	}
+	return m.Params.NewTargetID
 }
 
 type evaluated struct{ Result struct{ Value string } }
@@ -244,8 +258,9 @@ func (c *control) await(id int, result any) error {
 		if err := c.socket.ReadJSON(&m); err != nil {
 			return err
 		}
-		if m.Params.TargetInfo.Type == "page" {
-			c.page = m.Params.TargetInfo.TargetID
+		if page := m.newPage(); page != "" {
+			c.page = page
+			return errors.New("another page has taken over the tab") // the old one may never answer
 		}
 		if m.Params.Message != "" {
 			if err := json.Unmarshal([]byte(m.Params.Message), &m); err != nil {
