@@ -31,6 +31,8 @@ type Phone struct {
 	dir    string
 	engine Engine
 	tab    tab
+
+	releasePort func()
 }
 
 // An Engine starts one make of browser at an address, on the phone's disk and network.
@@ -59,7 +61,10 @@ func (p *Phone) Kill() {
 	if p.tab.kill != nil {
 		p.tab.kill()
 	}
-	p.tab = tab{}
+	if p.releasePort != nil {
+		p.releasePort()
+	}
+	p.tab, p.releasePort = tab{}, nil
 }
 
 // SetOnline cuts or restores the network. The page is not told.
@@ -111,7 +116,7 @@ func startFirefox(p *Phone, address string) tab {
 		user_pref("dom.storageManager.prompt.testing", true); user_pref("dom.storageManager.prompt.testing.allow", true);`,
 		proxy.Hostname(), proxy.Port())
 	require.NoError(p.t, os.WriteFile(filepath.Join(p.dir, "user.js"), []byte(prefs), 0o644))
-	port := freePort(p.t)
+	port := p.freePort()
 	kill := p.launch(testbin.Need(p.t, "firefox-esr", "firefox"), "--headless", "--profile", p.dir, "--remote-debugging-port", port)
 	socket := dialControl(p.t, "ws://127.0.0.1:"+port+"/session")
 	var tree struct{ Contexts []struct{ Context string } }
@@ -129,7 +134,7 @@ func startFirefox(p *Phone, address string) tab {
 // startWebKit controls it through its inspector. Under its WebDriver it keeps nothing on disk, so it could never be reopened.
 func startWebKit(p *Phone, address string) tab {
 	installed, _ := filepath.Glob("/usr/lib/*/webkit2gtk-4.1/MiniBrowser")
-	inspector := "127.0.0.1:" + freePort(p.t)
+	inspector := "127.0.0.1:" + p.freePort()
 	kill := p.launch("env", "WEBKIT_INSPECTOR_HTTP_SERVER="+inspector, "WEBKIT_DISABLE_COMPOSITING_MODE=1", "NO_AT_BRIDGE=1", "DISPLAY=:"+startDisplay(p.t),
 		testbin.Need(p.t, append([]string{"MiniBrowser"}, installed...)...), "--enable-developer-extras=true", "--proxy="+p.Network.server.URL, address)
 	// A call that comes before the inspector lists the page crashes the browser.
@@ -183,10 +188,11 @@ func (p *Phone) launch(program string, args ...string) (kill func()) {
 	return p.tab.kill
 }
 
-func freePort(t testing.TB) string {
+// freePort reserves a port until the browser is killed. It takes a whole block, and a machine has few of those.
+func (p *Phone) freePort() string {
 	port, release, err := local.ReservePorts()
-	require.NoError(t, err)
-	t.Cleanup(release)
+	require.NoError(p.t, err)
+	p.releasePort = release
 	return fmt.Sprint(port)
 }
 
