@@ -45,6 +45,13 @@ func TestLong_AWalletSharesAProofThatAStrangerAndTheConsoleCheck(t *testing.T) {
 	stranger.phone.PointCameraAt(photographs...)
 	stranger.Press("Check a proof")
 	stranger.See(facts...)
+	stranger.Press("Done")
+	stranger.phone.SetOnline(true)
+	stranger.phone.PointCameraAt() // at a blank wall, so that the hint stays
+	stranger.Press("Check a proof")
+	stranger.Until("the camera", `() => document.querySelector("video")?.videoWidth > 0`)
+	stranger.See("Point the camera at the proof")
+	stranger.inspectInBothLanguages("proof-camera", "Point the camera at the proof", "Apunta la cámara al justificante")
 
 	desk := c.NewBrowser(t).Open(c.Origin + "/console/")
 	desk.Press("Check a proof of payment")
