@@ -107,3 +107,18 @@ func TestLong_InARushAWalletSettlesAtOnceOrComesBackByItselfWhenThereIsRoom(t *t
 	hasRoom.Store(true)
 	expectSettled("11.00")
 }
+
+// The wallet's own tests show when a sync gives way. Here the page is told that every sync did.
+func TestLong_AWalletThatHasGivenWayDoesNotSayThatItIsUpToDate(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	stall.Eval(`() => {
+		window.parse = JSON.parse;
+		JSON.parse = (text) => parse(String(text).replace('"gaveWay":false', '"gaveWay":true'));
+	}`)
+	stall.Press("Up to date")
+	stall.See("Cooperative busy")
+	stall.Eval(`() => { JSON.parse = parse; }`)
+	stall.Press("Cooperative busy")
+	stall.See("Up to date")
+}

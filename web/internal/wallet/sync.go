@@ -33,6 +33,7 @@ func (w SyncWish) reason() client.Reason {
 type Synced struct {
 	Short     bool   `json:"short"`
 	ComesBack bool   `json:"comesBack"` // call AwaitReturn, for the receipts that are unsettled
+	GaveWay   bool   `json:"gaveWay"`   // to refills, at a node's door, so that it has read nothing
 	Quiet     bool   `json:"quiet"`     // see client.Exchanged
 	Near      string `json:"near"`      // for Config.Near, next time
 }
@@ -60,6 +61,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 		w.diary.replace(r.Appointment, nil)
 		w.noteHandshake(book.Handshake)
 		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComesBack: r.Appointment != nil, Quiet: r.Quiet && !r.Crowded, Near: c.Served().Web}
+		result.GaveWay = result.ComesBack && !r.Refilled
 		return err
 	})
 	return result, err

@@ -12,7 +12,7 @@ export const lastLabel = `label/${profile}`;
 export const state = {
   link: "idle", // idle, syncing, offline, slow, connecting, busy, silent or failed
   syncError: undefined,
-  synced: { began: -1, short: false }, // the last sync that worked
+  synced: { began: -1, short: false, gaveWay: false }, // the last sync that worked
   delivering: false, // the parcels that it carries
   deliveryError: undefined,
   storageAtRisk: false,

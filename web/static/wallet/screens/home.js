@@ -63,7 +63,7 @@ function actions() {
 function linkToShow() {
   if (doubtsDate()) return "date";
   if (state.link !== "idle") return state.link;
-  return isLost() ? "lost" : state.historyBehind || state.historyLacksNews ? "behind" : "idle";
+  return isLost() ? "lost" : state.synced.gaveWay ? "busy" : state.historyBehind || state.historyLacksNews ? "behind" : "idle";
 }
 
 function syncButton() {
