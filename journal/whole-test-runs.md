@@ -12,6 +12,6 @@ While one visit and parcels were built, five of its runs failed or were stopped 
 - Open bug 3754 had no line in the README.
 - `web/pay_test.go` counted the new link to parcels as a receipt.
 
-Then a commit that had passed failed on another machine, in the test of random damage to WebKit's store.
+Then a commit that had passed failed on another machine, in the test of random damage to WebKit's store. That was [bug 3900](bugs/3900-webkits-two-pages.md).
 
 Most of these tests lie outside the packages that had changed, which is why the branches had passed. So run `go test ./e2e ./lab/planted` and the long tests of `web` before a merge.
