@@ -10,14 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/app/qr"
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/app/qr"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	. "ferrowmere.coop/tallyline/protocol"
 )
 
 // -update saves writing the vectors by hand. It is off since the test would then accept any format. Turn it on after
-// a deliberate change, and read the difference. Its gain was not measured, and no journal entry discusses it.
+// a deliberate change, and read the difference.
 var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 
 const vectorsFile = "testdata/vectors.json"

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/app/cli"
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/sales"
-	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -39,7 +39,7 @@ func syncCommand() *cobra.Command {
 	var want protocol.Amount
 	// --want fixes what the device carries, even out of the credit that is kept free. It is off since a
 	// fixed amount is kept from the account's other devices. Set it before a known large payment with no
-	// signal. Its gain was not measured; journal/grant-sizing.md has the sizing that it overrides.
+	// signal. journal/grant-sizing.md has the sizing that it overrides.
 	cmd.Flags().Func("want", wantHelp, func(text string) (err error) {
 		want, err = device.ParseWant(text)
 		return err

@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,7 +18,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 
@@ -30,6 +31,8 @@ type Phone struct {
 	dir    string
 	engine Engine
 	tab    tab
+
+	releasePort func()
 }
 
 // An Engine starts one make of browser at an address, on the phone's disk and network.
@@ -58,7 +61,10 @@ func (p *Phone) Kill() {
 	if p.tab.kill != nil {
 		p.tab.kill()
 	}
-	p.tab = tab{}
+	if p.releasePort != nil {
+		p.releasePort()
+	}
+	p.tab, p.releasePort = tab{}, nil
 }
 
 // SetOnline cuts or restores the network. The page is not told.
@@ -110,7 +116,7 @@ func startFirefox(p *Phone, address string) tab {
 		user_pref("dom.storageManager.prompt.testing", true); user_pref("dom.storageManager.prompt.testing.allow", true);`,
 		proxy.Hostname(), proxy.Port())
 	require.NoError(p.t, os.WriteFile(filepath.Join(p.dir, "user.js"), []byte(prefs), 0o644))
-	port := freePort(p.t)
+	port := p.freePort()
 	kill := p.launch(testbin.Need(p.t, "firefox-esr", "firefox"), "--headless", "--profile", p.dir, "--remote-debugging-port", port)
 	socket := dialControl(p.t, "ws://127.0.0.1:"+port+"/session")
 	var tree struct{ Contexts []struct{ Context string } }
@@ -128,7 +134,7 @@ func startFirefox(p *Phone, address string) tab {
 // startWebKit controls it through its inspector. Under its WebDriver it keeps nothing on disk, so it could never be reopened.
 func startWebKit(p *Phone, address string) tab {
 	installed, _ := filepath.Glob("/usr/lib/*/webkit2gtk-4.1/MiniBrowser")
-	inspector := "127.0.0.1:" + freePort(p.t)
+	inspector := "127.0.0.1:" + p.freePort()
 	kill := p.launch("env", "WEBKIT_INSPECTOR_HTTP_SERVER="+inspector, "WEBKIT_DISABLE_COMPOSITING_MODE=1", "NO_AT_BRIDGE=1", "DISPLAY=:"+startDisplay(p.t),
 		testbin.Need(p.t, append([]string{"MiniBrowser"}, installed...)...), "--enable-developer-extras=true", "--proxy="+p.Network.server.URL, address)
 	// A call that comes before the inspector lists the page crashes the browser.
@@ -182,10 +188,11 @@ func (p *Phone) launch(program string, args ...string) (kill func()) {
 	return p.tab.kill
 }
 
-func freePort(t testing.TB) string {
+// freePort reserves a port until the browser is killed. It takes a whole block, and a machine has few of those.
+func (p *Phone) freePort() string {
 	port, release, err := local.ReservePorts()
-	require.NoError(t, err)
-	t.Cleanup(release)
+	require.NoError(p.t, err)
+	p.releasePort = release
 	return fmt.Sprint(port)
 }
 
@@ -200,9 +207,22 @@ type message struct {
 	ID            int
 	Result, Error json.RawMessage
 	Params        struct {
-		Message    string // from WebKit's page
-		TargetInfo struct{ TargetID, Type string }
+		Message     string // from WebKit's page
+		NewTargetID string
+		TargetInfo  struct {
+			TargetID, Type string
+			IsProvisional  bool
+		}
 	}
+}
+
+// newPage returns WebKit's name for the page that has taken over the tab, if the message tells of one. WebKit moves the wallet to a process
+// of its own, where it is provisional until it takes over. The two pages may be announced in either order. See journal/bugs/3900-webkits-two-pages.md.
+func (m message) newPage() string {
+	if target := m.Params.TargetInfo; target.Type == "page" && !target.IsProvisional {
+		return target.TargetID
+	}
+	return m.Params.NewTargetID
 }
 
 type evaluated struct{ Result struct{ Value string } }
@@ -244,8 +264,9 @@ func (c *control) await(id int, result any) error {
 		if err := c.socket.ReadJSON(&m); err != nil {
 			return err
 		}
-		if m.Params.TargetInfo.Type == "page" {
-			c.page = m.Params.TargetInfo.TargetID
+		if page := m.newPage(); page != "" {
+			c.page = page
+			return errors.New("another page has taken over the tab") // the old one may never answer
 		}
 		if m.Params.Message != "" {
 			if err := json.Unmarshal([]byte(m.Params.Message), &m); err != nil {
