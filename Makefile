@@ -87,7 +87,7 @@ fuzz:
 # Debian's python3-cryptography is for its own Python, which may not be the first on the path.
 PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
 SEED   := $(or $(SEED),$(shell date +%s))
-OUTSIDE = $(addprefix outside-,faults snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 upgrade-3.0.0 business orders losses tills parcels mirror)
+OUTSIDE = $(addprefix outside-,faults crowds snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 upgrade-3.0.0 business orders losses tills parcels mirror)
 .PHONY: outside-builds $(OUTSIDE)
 check-outside: $(OUTSIDE)
 outside-builds: build
@@ -95,6 +95,8 @@ outside-builds: build
 $(OUTSIDE): outside-builds
 outside-faults:
 	$(PYTHON) checks/protocol/run.py bin $(SEED) 900
+outside-crowds:
+	$(PYTHON) checks/protocol/run.py bin $(SEED) 60 --faults crowds
 outside-snapshots:
 	$(PYTHON) checks/protocol/run.py bin/snapshots $(SEED) 120 --faults snapshot_kills,snapshot_lies,in_turn,storm,new_committee
 outside-mirror:
@@ -129,7 +131,7 @@ lint: web/node_modules/.package-lock.json
 	web/node_modules/.bin/tsc -p examples/shop && web/node_modules/.bin/eslint -c web/eslint.config.mjs examples
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs bench
-	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs --follow-imports=silent checks/builds.py checks/protocol/snapshots.py \
+	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs --follow-imports=silent checks/builds.py $(addprefix checks/protocol/,crowd.py proxies.py rooms.py snapshots.py) \
 		$(addprefix checks/commands/,books.py business.py carried.py firm.py parcels.py rebuilt.py service.py upgrade.py)
 
 # TypeScript and ESLint for lint, and axe for the browser tests.

@@ -5,6 +5,7 @@ clocks     time.Now adds the seconds that are in the file $WRONG_CLOCK. Go asks 
            The monotonic clock is left alone, as when a real clock is set.
 snapshots  Three sizes are smaller, so that a ledger of a few minutes has snapshots in many pieces, and offers them.
 liars      As snapshots, and the node tells the lie about them that $LIE names. It goes in BIN/snapshots/liars.
+no_room    The node has no room for hand-ins, as $LIE says: the milliseconds to stay away, and the account, or 0 for all. It goes in BIN/liars.
 releases   Each release, unchanged, from git's history, in a folder with its number.
 """
 import json
@@ -70,6 +71,33 @@ func falsify(ctx context.Context, topic peer.Topic, reply [][]byte) [][]byte {
 }
 """
 
+NO_ROOM = """package query
+
+import ("fmt"; "os"; "time"; "ferrowmere.coop/tallyline/client"; "ferrowmere.coop/tallyline/protocol")
+
+func denies(asker protocol.AccountID) (away time.Duration, denied bool) {
+    var ms, account uint64
+    fmt.Sscan(os.Getenv("LIE"), &ms, &account)
+    return time.Duration(ms) * time.Millisecond, account == 0 || account == uint64(asker)
+}
+
+func taken(asker protocol.AccountID, handIns [][]byte) [][]byte {
+    if _, denied := denies(asker); denied {
+        return nil
+    }
+    return handIns
+}
+
+func falsify(asker protocol.AccountID, brought int, room client.Room) client.Room {
+    away, denied := denies(asker)
+    if !denied {
+        return room
+    }
+    fmt.Fprintln(os.Stderr, "no room at", time.Now().UnixMilli())
+    return client.Room{PassedOver: brought, ComeBack: away}
+}
+"""
+
 
 def edited(path: Path, old: str, new: str) -> dict[Path, str]:
     text = path.read_text()
@@ -110,6 +138,13 @@ def liars(source: Path, to: Path) -> None:
     build(source, to / "snapshots/liars", files | {replica / "forge.go": FALSE_CHECKPOINTS, catchup / "falsify.go": FALSE_REPLIES})
 
 
+def no_room(source: Path, to: Path) -> None:
+    read, offer = source / "internal/node/query/read.go", "s.Gate.Offer(pass.Reader.Account, len(q.Spends), found.open, passedOver)"
+    files = edited(read, "pass.Reader, q.HandIns)", "pass.Reader, taken(pass.Reader.Account, q.HandIns))")
+    lying = files[read].replace(offer, f"falsify(pass.Reader.Account, len(q.HandIns), {offer})")  # A run fails if no lie is told.
+    build(source, to / "liars", {read: lying, read.with_name("falsify.go"): NO_ROOM})
+
+
 def releases(source: Path, to: Path) -> None:
     for number, commit in RELEASES.items():
         if not (to / "releases" / number / "tallyline-node").exists():
@@ -119,7 +154,7 @@ def releases(source: Path, to: Path) -> None:
 
 
 if __name__ == "__main__":
-    BUILDS = {f.__name__: f for f in (clocks, snapshots, liars, releases)}
+    BUILDS = {f.__name__: f for f in (clocks, snapshots, liars, no_room, releases)}
     if len(sys.argv) < 3 or set(sys.argv[3:]) - set(BUILDS):
         sys.exit(__doc__)
     for name in sys.argv[3:] or BUILDS:
