@@ -40,6 +40,7 @@ func (s sender) idle() bool { return s.effect == ledger.Repeats || s.effect == l
 type Payee struct {
 	ledger.Holder
 	Leaves time.Time // when it stops waiting for room
+	Few    bool      // it has brought no more than FewHandIns
 }
 
 // An Admitter admits one session's commands.
@@ -140,9 +141,12 @@ func (a *Admitter) addHandIn(ctx context.Context, command *protocol.Verified, fr
 	if payee != nil {
 		leaves = payee.Leaves
 	}
-	ctx, cancel := context.WithDeadline(ctx, leaves)
+	inLine, cancel := context.WithDeadline(ctx, leaves)
 	defer cancel()
-	leave, err := a.Gate.Room.enter(ctx, command)
+	leave, err := a.Gate.Room.enter(inLine, command)
+	if err != nil && payee != nil && payee.Few && ctx.Err() == nil {
+		leave, err = a.Gate.Room.squeeze(command, a.Gate.counts(payee.Account))
+	}
 	if err != nil {
 		return nil, false, err
 	}

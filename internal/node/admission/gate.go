@@ -162,9 +162,14 @@ func awaitPace(ctx context.Context, from sender) (waited bool, err error) {
 //
 // Asking costs a member almost nothing, so what the room promises it or earns by it counts only as far as the bytes that it may send.
 func (g *Gate) Offer(asker protocol.AccountID, asked, open, passedOver int) client.Room {
-	return g.Room.offer(asked, open, passedOver, func(weight float64) bool {
+	return g.Room.offer(asked, open, passedOver, g.counts(asker))
+}
+
+// counts bounds the room that one account can reserve, earn or take beyond the window.
+func (g *Gate) counts(asker protocol.AccountID) func(weight float64) bool {
+	return func(weight float64) bool {
 		return g.askers.Take(asker, time.Duration(weight)*commandByteCost, time.Now()) == 0
-	})
+	}
 }
 
 // LookUp runs work, which answers a query signed by key, in the turn of its groups. Stewards read whole books, so they

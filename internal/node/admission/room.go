@@ -55,6 +55,9 @@ const (
 	shortageFades = 30 * time.Second
 )
 
+// FewHandIns is how many hand-ins a device may bring, and not be put off.
+const FewHandIns = fewHandIns
+
 // A Room holds the hand-ins' window.
 type Room struct {
 	// backlog is how full refills make the node, with the callers at its door; slack is Load.Slack.
@@ -153,7 +156,7 @@ func fade(passed, over time.Duration) float64 { return math.Exp(-float64(passed)
 
 // enter waits until the window has a place for a hand-in, which it holds until leave is called. Callers are served in order.
 func (r *Room) enter(ctx context.Context, command *protocol.Verified) (leave func(), _ error) {
-	w := &waiter{float64(len(command.Raw) + commandWeight + sealWeight*len(command.TailKeys)), make(chan struct{})}
+	w := &waiter{weightOf(command), make(chan struct{})}
 	r.mu.Lock()
 	place := r.line.PushBack(w)
 	r.waiting, r.promised, r.mean = r.waiting+w.weight, max(r.promised-w.weight, 0), r.mean+(w.weight-r.mean)/64
@@ -167,17 +170,36 @@ func (r *Room) enter(ctx context.Context, command *protocol.Verified) (leave fun
 	defer r.mu.Unlock()
 	select {
 	case <-w.in:
-		return func() {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.held -= w.weight
-			r.letIn()
-		}, nil
+		return func() { r.leave(w.weight) }, nil
 	default:
 		r.waiting -= w.weight
 		r.line.Remove(place)
 		return nil, ErrNoRoom
 	}
+}
+
+// squeeze gives a place beyond the window to one of a few hand-ins that have waited in vain, since those ahead in
+// the line may have used the credit that they earned. Their device's return would cost as much.
+func (r *Room) squeeze(command *protocol.Verified, counts func(weight float64) bool) (leave func(), _ error) {
+	weight := weightOf(command)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.held >= mostWindow || !counts(weight) {
+		return nil, ErrNoRoom
+	}
+	r.held += weight
+	return func() { r.leave(weight) }, nil
+}
+
+func weightOf(command *protocol.Verified) float64 {
+	return float64(len(command.Raw) + commandWeight + sealWeight*len(command.TailKeys))
+}
+
+func (r *Room) leave(weight float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.held -= weight
+	r.letIn()
 }
 
 func (r *Room) letIn() {

@@ -218,6 +218,31 @@ func TestADeviceWithFewReceiptsIsNotPutOff(t *testing.T) {
 	})
 }
 
+func TestWhatIsSqueezedInIsBoundedForEachAccountAndForAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate()
+		var leave []func()
+		squeeze := func(account protocol.AccountID) (in int) {
+			for ; ; in++ {
+				out, err := g.Room.squeeze(fullTail, g.counts(account))
+				if err != nil {
+					return in
+				}
+				leave = append(leave, out)
+			}
+		}
+		require.GreaterOrEqual(t, squeeze(1), fewHandIns)
+		require.Less(t, g.Room.held, float64(mostWindow/2))
+		for account := protocol.AccountID(2); squeeze(account) > 0; account++ {
+			require.Less(t, g.Room.held, float64(mostWindow+2*len(fullTail.Raw)))
+		}
+		for _, out := range leave {
+			out()
+		}
+		require.Zero(t, g.Room.held)
+	})
+}
+
 func TestNoCreditTakesHandInsBeyondTheLargestWindow(t *testing.T) {
 	for _, open := range []int{1, 500} {
 		synctest.Test(t, func(t *testing.T) {

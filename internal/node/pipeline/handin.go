@@ -19,7 +19,7 @@ func (s *Session) HandIn(ctx context.Context, reader ledger.Holder, commands [][
 	if err := s.QuorumInReach(); err != nil {
 		return 0, err
 	}
-	payee := &admission.Payee{Holder: reader, Leaves: time.Now().Add(admission.LinePatience)}
+	payee := &admission.Payee{Holder: reader, Leaves: time.Now().Add(admission.LinePatience), Few: len(commands) <= admission.FewHandIns}
 	var requests []*admission.Request
 	for i, raw := range commands {
 		if m, err := protocol.DecodeCommand(s.roster.Ledger, raw); err != nil || m.HandIn == nil {

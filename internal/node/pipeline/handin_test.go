@@ -83,3 +83,26 @@ func TestHandInsThatHaveFilledTheRoomNeitherHoldUpARefillNorSlowTheDoor(t *testi
 		require.Equal(t, []any{true, nil, time.Duration(0)}, []any{isNew, err, time.Since(began)})
 	})
 }
+
+func TestAFewHandInsGetIntoAFullRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const spends = protocol.MaxTailEntries
+		s, log := withPayer(spends)
+		s.admitter.Clear = func(_ context.Context, command *protocol.Verified) (*protocol.Verified, error) { return command, nil }
+		seq := uint64(2)
+		handIn := func(account protocol.AccountID, few bool) error {
+			seq++
+			require.Less(t, seq, uint64(spends), "the room never fills")
+			payee := &admission.Payee{Holder: ledger.Holder{Account: account}, Leaves: time.Now(), Few: few}
+			_, _, err := s.admitter.Admit(t.Context(), protocol.Command{HandIn: log.Payment(0, seq)}.Encode(log.Coop.Ledger), payee)
+			return err
+		}
+		for handIn(protocol.AccountID(seq), false) == nil {
+		}
+		time.Sleep(time.Minute) // so that the payer has its allowance again
+		require.Equal(t, admission.ErrNoRoom, handIn(1000, false))
+		for range admission.FewHandIns {
+			require.NoError(t, handIn(1000, true))
+		}
+	})
+}
