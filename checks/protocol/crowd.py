@@ -34,20 +34,22 @@ class Visit:
     async def call(self, method: int, _: float, body: bytes, cut: None = None) -> dict[str, Any]:
         self.bodies[method] = body
         if self.methods == (READ,):
-            self.reply.set_result({"then": await self.link.call(READ, 20, body)})
+            self.reply.set_result({"then": await self.link.call(READ, 10, body)})
         elif len(self.bodies) == 2:
-            self.reply.set_result(await self.link.call(VISIT, 20, struct.pack(">I", len(self.bodies[SUBMIT])) + self.bodies[SUBMIT] + self.bodies[READ]))
+            self.reply.set_result(await self.link.call(VISIT, 10, struct.pack(">I", len(self.bodies[SUBMIT])) + self.bodies[SUBMIT] + self.bodies[READ]))
         first = dict(await self.reply)
         then: dict[str, Any] = first.pop("then", {"refusal": "no last frame"})
         self.room = then.get("room", {})
         return first if method == SUBMIT else then
 
 
-async def settle(till: Device, payers: set[int], heeds: bool, rng: Random) -> None:
-    """Visits until those payers' receipts are paid. A till that heeds the room follows "Room" in docs/protocol.md. Any other uploads all that it has at once."""
+async def settle(till: Device, payers: set[int], heeds: bool, rng: Random, shunned: dict[Node, float], favourite: Callable[[], Node]) -> None:
+    """Visits until those payers' receipts are paid. A till that heeds the room follows "Room" in docs/protocol.md. Any other uploads all that it has at once.
+    `shunned` has until when it asks a node last, since that gave no answer or named a time that no honest node does."""
     m, c = till.market, till.market.committee
     while receipts := [r for r in till.receipts if r.device in payers]:
-        node = rng.choice(c.nodes + c.twins)
+        first = favourite() if rng.random() < 0.8 else None
+        node = min(c.nodes + c.twins, key=lambda x: (max(shunned.get(x, 0) - c.now(), 0), x is not first, rng.random()))
         visit = Visit(node.link, SUBMIT, READ)
         till.asked_at.append(time.monotonic())
         result, (receipts, _) = await asyncio.gather(m.ask(node, till.command(0, number=len(till.asked_at) - 1, want=5), link=visit),
@@ -59,6 +61,8 @@ async def settle(till: Device, payers: set[int], heeds: bool, rng: Random) -> No
             receipts, _ = await till.update(c.height, receipts, hand_ins, node=node, link=visit, invited=heeds)
             if not heeds:
                 break
+        if not result or visit.room.get("come_back") == HOUR:
+            shunned[node] = c.now() + 60
         await asyncio.sleep(min(max(visit.room.get("come_back", 0) / 1000, 1), 8) if heeds else 0.3)
 
 
@@ -71,14 +75,20 @@ async def crowd(m: Market, c: Committee, rng: Random, faulty: list[Node], hurt: 
         for till in tills:
             payer.pay(1, receipts=1, payee=till.account)
 
+    def favourite() -> Node:
+        """Most of the crowd goes to one node at a time, since this one process could not fill all seven. Every third is one that is to be hurt."""
+        sound = but(c.nodes, faulty)
+        return [sound[0], (faulty or sound)[-1], sound[1]][int((c.now() - began) / GAP) % 3]
+
     async def arrive(till: Device, heeds: bool, delay: float) -> None:
         before = {d.id: len(d.log) - EACH for d in payers}
         held = [r for r in till.receipts if r.device in before]
         till.receipts = [r for r in till.receipts if r.device not in before]
+        shunned: dict[Node, float] = {}
         for wave in range(WAVES):
             await asyncio.sleep(began + delay + GAP * wave - c.now())
             till.receipts += [r for r in held if wave == (till in shops) * (r.seq - before[r.device] - 1) * WAVES // EACH]
-            await settle(till, set(before), heeds, rng)
+            await settle(till, set(before), heeds, rng, shunned, favourite)
 
     if not m.throng:
         m.throng = await m.newcomers(SHOPS + STALLS) + await m.newcomers(PAYERS + FEW * STALLS, "drowns")
@@ -155,7 +165,7 @@ async def crowd_liars(m: Market, c: Committee, rng: Random, two: list[Node]) -> 
 
 async def crowd_proxied(m: Market, c: Committee, rng: Random, two: list[Node]) -> None:
     """While two nodes are killed, one of the rest is behind nginx and another behind HAProxy."""
-    one, other = rng.sample(but(c.nodes, two), 2)
+    one, other = but(c.nodes, two)[:2]
     async with behind(c, one, "nginx", c.port + 160), behind(c, other, "haproxy", c.port + 162):
         await crowd_kill(m, c, rng, two)
         faults.heal(c)
