@@ -165,6 +165,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Paying a request once](paying-once.md) | A payer with signal pledges a request at the ledger, and always hands its payment over. |
 | [One way to the committee](one-way-to-the-committee.md) | Whatever a device asks for, it then does what a sync would with the answers. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
+| [Checking the room](checking-the-room.md) | How the checks from outside make nodes put hand-ins off, and what those runs found. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [The review of the table of sales](review-of-the-table-of-sales.md) | What a second reader found in the migration, the names of payments and damaged files. |
 | [The review of screens, files and tills](review-of-screens-and-tills.md) | What a second reader found in long names, spreadsheets, the upgrade and a month-old till. |

@@ -18,6 +18,7 @@ from wire import READ, SUBMIT, VISIT, Link, number
 PAYERS, SHOPS, EACH = 200, 24, 12  # each payer pays so many of the shops, and is not heard from until all have settled
 WAVES, GAP = 6, 2  # a shop comes with its receipts in so many parts, oldest first and so many seconds apart, or the first hand-ins would settle all
 STALLS, FEW = 8, 3  # each stall has that few receipts, from payers of its own
+DENIALS = 5  # the nodes are hurt once they have put the crowd off so often
 LAG = 0.1  # seconds on every link, so that hand-ins pile up however quick the machine is
 HOUR = 3_600_000  # milliseconds
 
@@ -101,7 +102,10 @@ async def crowd(m: Market, c: Committee, rng: Random, faulty: list[Node], hurt: 
     c.lag[:], began = [LAG] * SLOTS, c.now()
     work = [m.spawn(arrive(till, i % 2 == 1, i % 2 * rng.uniform(0.2, GAP))) for i, till in enumerate(shops)]
     work += [m.spawn(arrive(till, True, rng.uniform(1, 10))) for till in stalls]
-    await asyncio.sleep(rng.uniform(2, 5))
+    m.denied.clear()
+    while sum(m.denied[till.key] for till in tills) < DENIALS and not all(task.done() for task in work) and c.now() < began + PATIENCE:
+        await asyncio.sleep(0.05)
+    await asyncio.sleep(rng.uniform(0, GAP))
     await hurt()
     await asyncio.gather(m.must_grant("a crowd came to hand in", but(c.nodes, faulty), "refills_go_first"), asyncio.wait(work, timeout=PATIENCE))
     if late := [task for task in work if task.cancel()]:
