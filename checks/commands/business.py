@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Moves a cooperative in and runs businesses on it, while nodes fail and commands are killed, and holds what each was told to the statements. See README.md."""
 
+import base64
 import contextlib
 import csv
 import itertools
@@ -63,6 +64,10 @@ class Story(tills.Story):
         with open(self.w.path(name := self.fresh("table") + ".csv"), "w", newline="") as file:
             csv.writer(file).writerows(rows)
         return name
+
+    def noise(self, rows: int) -> str:
+        """A batch of payments of 0.01, whose notes cannot be packed."""
+        return self.table([("account", "amount", "ref")] + [(self.bystander, "0.01", base64.b64encode(self.dice.randbytes(24)).decode()) for _ in range(rows)])
 
     def paid_just(self, account: str, meant: list[tuple[str, int]]) -> Iterator[str]:
         got = Counter((line["to"], line["amount"]) for line in self.lines(account) if line["kind"] == "spend" and line["from"] == account)

@@ -10,7 +10,8 @@ LIFETIME = 14 * 24 * 3600
 # What a carrier may be told of each kind of bad parcel, and a device of each kind of bad reply.
 REFUSALS = {"damaged": {"malformed"}, "too_large": {"too_large"}, "foreign": {"wrong_ledger"}, "altered": {"bad_signature"}, "relabelled": {"bad_signature"}}
 BAD_REPLIES = {"altered": {"not_yours", "malformed", "bad_proof"}, "misaddressed": {"not_yours"}}
-LIES = "false words", "old steps", "old replies", "altered replies"
+LIES = "false words", "old steps", "old replies", "others' replies", "altered replies"
+MOST_BYTES = 192 << 10
 PAYMENT = "from", "to", "amount", "device", "seq"
 
 
@@ -49,7 +50,7 @@ def summary(r: dict) -> str:
             f"{len(list(openings(r)))} replies opened, {stale} of them stale; {len(r['faults'])} faults; lies: {dict(r['lies'])}")
 
 
-@rule("village", lambda r: r["faults"].clear(), lambda r: r["lies"].clear(), lambda r: r.update(handover={"error": "unavailable"}))
+@rule("village", lambda r: r["faults"].clear(), *(lambda r, lie=lie: r["lies"].pop(lie, None) for lie in LIES), lambda r: r.update(handover={"error": "unavailable"}))
 def every_fault_and_lie_came(r: dict) -> Iterator[str]:
     yield from (f"the run had no {what}" for what in (*FAULTS, *LIES) if what not in r["faults"] and not r["lies"].get(what))
     if "error" in r["handover"]:
@@ -163,3 +164,45 @@ def the_carrier_sees_no_note_or_key_and_cannot_watch_an_account(r: dict) -> Iter
 def one_trip_lets_a_member_spend_takings_and_wages(r: dict) -> Iterator[str]:
     if r["trips"] != [True, True]:
         yield f"whether the stall and the worker could: {r['trips']}"
+
+
+def is_settled(said: dict) -> bool:
+    return "error" not in said and said["confirmed"] == said["saved"] and not said["receipts_waiting"]
+
+
+@rule("overflow", lambda r: r["trips"].pop(), lambda r: r["trips"].insert(0, r["trips"][0]), lambda r: r.update(trips=r["trips"][-1:]), lambda r: r["lines"].pop(),
+      lambda r: r["lines"].append(r["lines"][0]), lambda r: r["trips"][0].update(sizes=[MOST_BYTES + 1]), lambda r: r["trips"][-1]["said"].update(refill_refused="stale_request"),
+      lambda r: next(t["said"] for t in r["trips"] if t["said"].get("receipts_paid"))["receipts_paid"].pop())
+def what_does_not_fit_goes_with_the_next_parcel(r: dict) -> Iterator[str]:
+    told = [trip["said"] for trip in r["trips"]]
+    left = [(r["saved"], len(r["sales"]))] + [(r["saved"] - said.get("confirmed", 0), said.get("receipts_waiting", 1)) for said in told]
+    if not all(left[1]):
+        yield f"the first parcel left only {left[1]} payments and receipts, so this shows nothing"
+    if any(then == now or now[0] > then[0] or now[1] > then[1] for then, now in zip(left, left[1:])) or not is_settled(told[-1]) or told[-1].get("refill_refused"):
+        yield f"the trips left {left} payments and receipts, and the last said {told[-1]}"
+    yield from (f"a file has {size} bytes" for trip in r["trips"] for size in trip["sizes"] if size > MOST_BYTES)
+    if sorted(line["seq"] for line in r["lines"] if line["from"] == r["account"]) != list(range(1, r["saved"] + 1)):
+        yield "the statement does not have each of the stall's payments once"
+    for where, sales in ("statement has", r["lines"]), ("stall was told of", [x for said in told for x in said.get("receipts_paid", ())]):
+        if (payers := sorted(x["from"] for x in sales if x["from"] != r["account"])) != sorted(r["sales"]):
+            yield f"the {where} sales to {payers}"
+
+
+@rule("files", lambda r: r["tries"][-1].update(kept=False), lambda r: r["tries"][-2].update(said={}), lambda r: r["tries"][0].update(kept=True))
+def only_an_empty_file_a_parcel_or_a_reply_is_replaced(r: dict) -> Iterator[str]:
+    for x in r["tries"]:
+        if (x["said"].get("error"), x["kept"]) != ((None, False) if x["kind"] in ("empty", "parcel", "reply") else ("file_exists", True)):
+            yield str(x)
+
+
+@rule("crowd", lambda r: r["member"].update(busy=1), lambda r: r["member"].clear(), lambda r: r["rounds"][0].pop(0), lambda r: r["rounds"][0][0].update(refill_refused="held"),
+      lambda r: r["rounds"][0][-1].update(error="busy"), lambda r: r["strangers"][0].update(answered=1), lambda r: r["strangers"][0].clear(), lambda r: r["replays"][0].pop("busy"))
+def no_carrier_or_stranger_uses_up_a_members_share(r: dict) -> Iterator[str]:
+    if r["member"]["busy"] or not r["member"]["answered"]:
+        yield f"the nodes gave the member {r['member']}"
+    for told in r["rounds"]:
+        if len(told) != 3 or any("error" in said or said.get("refill_refused") for said in told) or not is_settled(told[0]):
+            yield f"a parcel, a sync and a read gave {told}"
+    for node, (replays, strangers) in enumerate(zip(r["replays"], r["strangers"])):
+        if not replays["busy"] or not strangers or strangers["answered"]:
+            yield f"node {node} gave the replays {replays}, and the strangers {strangers}"

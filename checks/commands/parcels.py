@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Has a village trade by parcels alone, while nodes fail and lie and commands are killed, and holds what it was told to the statements. See README.md."""
 
+import contextlib
 import hashlib
+import http.client
 import os
 import random
 import shutil
@@ -10,6 +12,7 @@ import sys
 import time
 from collections import Counter
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 from typing import Iterator, Optional
 
@@ -21,7 +24,7 @@ import carried
 import losses
 import network
 from losses import STEWARDS
-from run import CHARTER, PATIENCE, Person, World, meanwhile, money
+from run import CHARTER, NODES, PATIENCE, Person, World, meanwhile, money
 
 RESULT, REPLY_STEP = 4, b"\4\0"  # a kind of frame, and the end of a delivery that asks for the reply: see docs/protocol.md
 VILLAGERS, LIMIT = 12, 100_00
@@ -35,7 +38,7 @@ def altered(file: bytes, at: int) -> bytes:
 
 
 class Depot:
-    """A lying node's way with parcels. It claims steps that it has not taken, takes old ones again, vouches for anything, and gives altered or old replies."""
+    """A lying node's way with parcels. It claims steps that it has not taken, takes old ones again, vouches for anything, and gives altered, old or other parcels' replies."""
 
     def __init__(self, front: network.Liar, lies: Counter) -> None:
         self.front, self.lies, self.dice = front, lies, front.random
@@ -50,9 +53,12 @@ class Depot:
         if not request.endswith(REPLY_STEP):
             self.lies["false words"] += 1
             return struct.pack(">BI", RESULT, 1) + self.dice.choice([b"y", b"y", b"n"])
-        if request[5:] in self.replies or self.replies and self.dice.random() < 0.4:  # This parcel's is the better lie, but it is seldom to be had.
+        if request[5:] in self.replies:
             self.lies["old replies"] += 1
-            return self.replies.get(request[5:]) or self.dice.choice(list(self.replies.values()))
+            return self.replies[request[5:]]
+        if self.replies and self.dice.random() < 0.4:
+            self.lies["others' replies"] += 1
+            return self.dice.choice(list(self.replies.values()))
         if (said := self.front.ask_node(request))[:1] != bytes([RESULT]):
             return said
         self.replies[request[5:]] = said
@@ -112,7 +118,7 @@ class Villager(Person):
 class Story(business.Story):
     def begin(self) -> None:
         self.record: dict = {"devices": [], "payments": [], "deliveries": [], "files": [], "lies": Counter(), "trips": [], "sizes": []}
-        self.w.record["final"]["village"] = self.record
+        self.w.record["final"].setdefault("village", self.record)
         for liar in self.w.liars:
             liar.parcels = Depot(liar, self.record["lies"])
 
@@ -132,6 +138,21 @@ class Story(business.Story):
         self.record["deliveries"].append({"kinds": [p["kind"] for p in parcels], "said": said, "rough": rough, "seconds": time.time() - start})
         replies = [p | {"file": f"{out}/{p['file']}", "made": time.time()} for p in parcels if os.path.exists(self.w.path(f"{out}/{p['file']}"))]
         self.record["files"] += [Path(self.w.path(x["file"])).read_bytes().hex() for x in parcels + replies if x["kind"] == "good"]
+        return replies
+
+    def deliver_by_liars(self, parcels: list[dict]) -> list[dict]:
+        """A carrier seldom asks a liar for a reply, so the honest nodes make none until it has."""
+        w, depots = self.w, [(liar.parcels.steps, len(liar.parcels.steps)) for liar in self.w.liars]
+
+        def hesitate(front: network.Liar, request: bytes) -> bytes:
+            return front.ask_node(request) if not request.endswith(REPLY_STEP) or any(request in steps[start:] for steps, start in depots) else network.unavailable()
+
+        for front in (honest := w.fronts[len(w.liars):]):
+            front.lying, front.parcels = True, partial(hesitate, front)
+        w.links.detours = {(i, "callers"): front.port for i, front in enumerate(w.fronts)}
+        replies, w.links.detours = self.deliver(parcels), {}
+        for front in honest:
+            front.lying = False
         return replies
 
     def trip(self, villagers: list[Villager]) -> None:
@@ -196,14 +217,21 @@ class Story(business.Story):
             customer.spend(stall, 20_00)
         parcels = [stall.pack(), worker.pack()]
         employer.spend(worker, 30_00, shown=False)
-        for reply in self.deliver(parcels + [employer.pack()]):
+        for reply in self.deliver_by_liars(parcels + [employer.pack()]):
             reply["from"].open_reply(reply)
         self.record["trips"] += [stall.spend(employer, 80_00), worker.spend(employer, 30_00)]
         watched = stall.pack()
-        for _ in range(3):  # The carrier delivers one parcel again and again, while its account is paid.
-            self.record["sizes"] += [os.path.getsize(self.w.path(reply["file"])) for reply in self.deliver([watched])]
-            employer.spend(stall, 1_00, shown=False)
+
+        def watch() -> bool:
+            """The carrier delivers one parcel again and again, while its account is paid, until the liars have told every lie."""
+            for reply in self.deliver_by_liars([watched, worker.pack()]):
+                self.record["sizes"] += [os.path.getsize(self.w.path(reply["file"]))] * (reply["from"] is stall)
+                reply["from"].open_reply(reply)
+            employer.spend(stall, 10, shown=False)
             employer.note("sync", ["sync"])
+            return len(self.record["sizes"]) >= 3 and all(self.record["lies"][lie] for lie in carried.LIES)
+
+        self.until("every lie", watch)
         return everyone
 
     def village(self) -> Iterator[str]:
@@ -239,7 +267,79 @@ class Story(business.Story):
         print(carried.summary(record))
         yield from books.wrong_in("village", record)
 
+    def overflow(self) -> Iterator[str]:
+        """A stall has a longer log than a parcel takes, and more receipts than one holds. Its customers never sync, and two nodes lie."""
+        self.begin()
+        w, stall, customers = self.w, self.villager(), [self.villager() for _ in range(14)]
+        for v, rows in [(stall, 5000)] + [(v, 480) for v in customers]:
+            w.must(["pay", "--device", v.folder, "--id", "backlog", "--batch", self.noise(rows)])
+        record: dict = {"saved": 5000, "sales": [v.account for v in customers if v.spend(stall, 1_00)], "trips": []}
+        w.record["final"]["overflow"] = record
+        for liar in w.liars:
+            liar.lying = True
+        while len(record["trips"]) < 12 and not (record["trips"] and carried.is_settled(record["trips"][-1]["said"])):
+            for reply in self.deliver([parcel := stall.pack()]) or [parcel]:
+                record["trips"].append({"sizes": [os.path.getsize(w.path(x["file"])) for x in (parcel, reply)], "said": stall.open_reply(reply)})
+        record["lines"], record["account"] = self.lines(stall.account), stall.account
+        print("overflow: parcels and replies of", *(trip["sizes"] for trip in record["trips"]), "bytes")
+        yield from books.wrong_in("overflow", record)
+
+    def files_in_the_way(self) -> Iterator[str]:
+        """A parcel is packed, and a reply delivered, onto each kind of file."""
+        self.begin()
+        w, v, tries = self.w, self.villager(), []
+        [reply] = self.deliver([parcel := v.pack()])
+        olds = {kind: Path(w.path(file)).read_bytes() for kind, file in {"parcel": parcel["file"], "reply": reply["file"], "key": "ada.key", "charter": "charter.json"}.items()}
+        for kind, old in (olds | {"empty": b"", "text": b"parcel\n", "large": self.dice.randbytes(1 << 20)}).items():
+            for verb in "pack", "deliver":
+                os.mkdir(w.path(out := self.fresh("out")))
+                (target := Path(w.path(out), file := v.pack()["file"])).write_bytes(old)
+                said = w.run(["parcel", verb, *(["--device", v.folder, "--out", str(target)] if verb == "pack" else [*CHARTER, "--out", out, file])])
+                tries.append({"verb": verb, "kind": kind, "said": said, "kept": target.read_bytes() == old})
+        yield from books.wrong_in("files", {"tries": tries})
+
+    def crowd(self) -> Iterator[str]:
+        """A carrier replays twenty of a member's parcels at every node, and strangers send false ones. The member still reads, syncs and sends parcels."""
+        self.begin()
+        w, v, shop = self.w, self.villager(), self.villager()
+        steps: list[bytes] = []
+        record: dict = {"replays": [Counter() for _ in w.fronts], "strangers": [Counter() for _ in w.fronts], "member": Counter(), "rounds": []}
+        w.record["final"]["crowd"] = record
+
+        def overhear(node: int, request: bytes, timeout: int = 20) -> bytes:
+            steps.append(request)
+            record["member"][network.refusal_in(said := network.Liar.ask_node(w.fronts[node], request, timeout)) or "answered"] += 1
+            return said
+
+        def flood(node: int, kind: str, requests: list[bytes]) -> None:
+            with contextlib.closing(http.client.HTTPSConnection(network.HOST, w.fronts[node].target, timeout=60, context=w.fronts[node].caller)) as connection:
+                for request in self.dice.choices(requests, k=100):
+                    connection.request("POST", "/v1/call", request)
+                    record[kind][node][network.refusal_in(connection.getresponse().read()) or "answered"] += 1
+                    time.sleep(0.02)
+
+        for node, front in enumerate(w.fronts):
+            front.lying, front.ask_node = False, partial(overhear, node)  # type: ignore[method-assign]
+        w.links.detours = {(i, "callers"): front.port for i, front in enumerate(w.fronts)}
+        for _ in range(20):
+            self.trip([v])
+        replays = sorted({step for step in steps if step[10:17] == b"\6parcel"})
+        false = [step[:150] + bytes([step[150] ^ 1]) + step[151:] for step in replays]  # a byte of the sealed ticket
+        record["member"].clear()
+        floods = [partial(flood, node, *what) for node in range(NODES) for what in [("replays", replays)] * 6 + [("strangers", false)] * 2]
+        with meanwhile(w, *floods):
+            self.until("every node to refuse replays", lambda: all(count["busy"] > 200 for count in record["replays"]))
+            for _ in range(8):
+                v.spend(shop, 1_00, shown=False)
+                record["rounds"].append([v.open_reply(reply) for reply in self.deliver([v.pack()])] + [v.note(what, [what]) for what in ("sync", "balance")])
+                time.sleep(1)
+        w.links.detours = {}
+        for front in w.fronts:
+            del front.ask_node
+        print("crowd:", *(f"{kind} {dict(sum(record[kind], Counter()))};" for kind in ("replays", "strangers")), "the member", dict(record["member"]))
+        yield from books.wrong_in("crowd", record)
+
 
 if __name__ == "__main__":
     os.environ["TZ"] = "UTC"
-    sys.exit(losses.main(Story, ["village"]))
+    sys.exit(losses.main(Story, ["village", "overflow", "files_in_the_way", "crowd"]))
