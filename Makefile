@@ -87,7 +87,7 @@ fuzz:
 # Debian's python3-cryptography is for its own Python, which may not be the first on the path.
 PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
 SEED   := $(or $(SEED),$(shell date +%s))
-OUTSIDE = $(addprefix outside-,faults snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 upgrade-3.0.0 business orders losses tills parcels mirror)
+OUTSIDE = $(addprefix outside-,faults snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 upgrade-3.0.0 business orders losses tills parcels disputes mirror)
 .PHONY: outside-builds $(OUTSIDE)
 check-outside: $(OUTSIDE)
 outside-builds: build
@@ -103,7 +103,7 @@ outside-orders:
 	$(PYTHON) checks/commands/run.py bin $(SEED) 150
 outside-upgrade-1.0.0 outside-upgrade-2.0.0 outside-upgrade-3.0.0:
 	$(PYTHON) checks/commands/upgrade.py bin $(SEED) $(@:outside-upgrade-%=%)
-outside-business outside-rebuilt outside-losses outside-tills outside-parcels:
+outside-business outside-rebuilt outside-losses outside-tills outside-parcels outside-disputes:
 	$(PYTHON) checks/commands/$(@:outside-%=%).py bin $(SEED)
 
 ## mutate: plant small bugs and list those that a package's own tests miss; MUTATE=device/pay.go picks folders or files
@@ -130,7 +130,7 @@ lint: web/node_modules/.package-lock.json
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs bench
 	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs --follow-imports=silent checks/builds.py checks/protocol/snapshots.py \
-		$(addprefix checks/commands/,books.py business.py carried.py firm.py parcels.py rebuilt.py service.py upgrade.py)
+		$(addprefix checks/commands/,books.py business.py carried.py disputed.py disputes.py firm.py parcels.py rebuilt.py service.py upgrade.py)
 
 # TypeScript and ESLint for lint, and axe for the browser tests.
 web/node_modules/.package-lock.json: web/package-lock.json
