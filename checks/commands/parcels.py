@@ -26,7 +26,7 @@ import network
 from losses import STEWARDS
 from run import CHARTER, NODES, PATIENCE, Person, World, meanwhile, money
 
-RESULT, REPLY_STEP = 4, b"\4\0"  # a kind of frame, and the end of a delivery that asks for the reply: see docs/protocol.md
+RESULT, REPLY_STEP = 4, b"\3\0"  # a kind of frame, and the end of a delivery that asks for the reply: see docs/protocol.md
 VILLAGERS, LIMIT = 12, 100_00
 
 
