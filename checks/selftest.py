@@ -380,7 +380,7 @@ def village() -> None:
     """A stall takes 5 from a cheat, sends a parcel, and pays 2 back. The true record passes, so each rule has caught its forgeries of it."""
     sale, change = {"from": "c", "to": "s", "amount": 5, "device": 2, "seq": 1}, {"from": "s", "to": "c", "amount": 2, "device": 1, "seq": 1}
     lines, kinds = [sale | {"confirmed": 1000}, change | {"confirmed": 4000}], ["good", *carried.REFUSALS]
-    opened = {"what": "open", "end": 2, "asked": 1, "expires": 1 + carried.LIFETIME, "file": "reply", "kind": "good"}
+    opened = {"what": "open", "end": 2, "asked": 1, "forgotten": 0, "expires": 1 + carried.LIFETIME, "file": "reply", "kind": "good"}
     told = [opened | {"said": {"remaining": 5, "confirmed": 0, "receipts_paid": [sale]}}, {"what": "pay", "end": 3, "amount": 2, "said": {"remaining": 3}},
             opened | {"end": 5, "said": {"remaining": 3, "confirmed": 1}}, *(opened | {"kind": kind, "said": {"error": "not_yours"}} for kind in carried.BAD_REPLIES)]
     stall = {"account": "s", "device": 1, "limit": 0, "cheats": False, "told": told, "lines": lines, "view": {"balance": 3, "devices": [{"key": "aa11"}]},

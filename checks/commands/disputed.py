@@ -42,8 +42,8 @@ def every_fault_came_and_each_sale_waited(r: dict) -> Iterator[str]:
         yield f"the handover got {r['handover']}"
 
 
-@rule("disputes", *(lambda r, i=i: r["cases"][0]["unsigned"][i].pop("error") for i in range(3)), lambda r: r["cases"][0]["orders"][0].update(error="not_owed"),
-      lambda r: r["cases"][0]["orders"][1].pop("repeated"))
+@rule("disputes", *(lambda r, i=i: r["cases"][0]["unsigned"][i].pop("error", None) for i in range(3)), lambda r: r["cases"][0]["orders"][0].update(error="not_owed"),
+      lambda r: r["cases"][0]["orders"][1].pop("repeated", None))
 def a_sale_that_waits_is_made_good_with_its_signature_and_not_without(r: dict) -> Iterator[str]:
     for case in r["cases"]:
         if [said.get("error") for said in case["unsigned"]] != ["not_owed", "not_owed", "usage"]:
@@ -75,13 +75,13 @@ def a_bill_counts_what_was_made_good_once(r: dict) -> Iterator[str]:
         yield from (f"the other sale's bill says {x}" for x in waiting if x.get("confirmed"))
 
 
-@rule("disputes", *(lambda r, i=i: case_of(r, False)["again"][i].pop("error") for i in range(5)))
+@rule("disputes", *(lambda r, i=i: case_of(r, False)["again"][i].pop("error", None) for i in range(5)))
 def a_bill_that_was_made_good_is_not_paid_again(r: dict) -> Iterator[str]:
     """That is with signal and no sync, then with no signal, then after a sync with no signal, and on both devices once the phone has synced."""
     yield from (f"try {i} at the bill of account {case['payer']['account']} got {said}" for case in r["cases"] for i, said in enumerate(case["again"]) if said.get("error") != "already_paid")
 
 
-@rule("disputes", lambda r: r["races"][0]["said"][0].pop("error"), lambda r: r["races"][0]["said"][1].update(error="pledged"))
+@rule("disputes", lambda r: r["races"][0]["said"][0].pop("error", None), lambda r: r["races"][0]["said"][1].update(error="pledged"))
 def a_pledge_keeps_a_bill_for_its_device(r: dict) -> Iterator[str]:
     if (told := [said.get("error") for said in r["races"][0]["said"]]) != ["pledged", None, "already_paid"]:
         yield f"another device, the one that had pledged, and a third were told {told}"
@@ -96,8 +96,9 @@ def devices_that_race_pay_a_bill_once(r: dict) -> Iterator[str]:
             yield f"the bill of {race['amount']} was paid by the entries {paid}, and its devices said {[said.get('error') or said['seq'] for said in race['said']]}"
 
 
-@rule("disputes", lambda r: bump(r["proofs"][0]["verified"], "amount"), lambda r: r["proofs"][-1].update(verified={"error": "bad_proof"}), lambda r: r["proofs"][0].update(said={"error": "x"}),
-      lambda r: r["proofs"][0]["altered"][0].pop("error"), lambda r: r["proofs"][0]["outsider"].pop("error"), lambda r: r["cases"][0]["unprovable"].pop("error"))
+@rule("disputes", lambda r: r["proofs"][0].get("verified", {}).update(amount=0), lambda r: r["proofs"][-1].update(verified={"error": "bad_proof"}),
+      lambda r: r["proofs"][0].update(said={"error": "x"}), lambda r: r["proofs"][0].update(altered=[{}]), lambda r: r["proofs"][0]["outsider"].pop("error", None),
+      lambda r: r["cases"][0]["unprovable"].pop("error", None))
 def a_proof_is_its_line_and_nothing_else_has_one(r: dict) -> Iterator[str]:
     for proof in r["proofs"]:
         for said in proof["said"], proof.get("verified", {}):
