@@ -46,8 +46,8 @@ def every_fault_came_and_each_sale_waited(r: dict) -> Iterator[str]:
       lambda r: r["cases"][0]["orders"][1].pop("repeated", None))
 def a_sale_that_waits_is_made_good_with_its_signature_and_not_without(r: dict) -> Iterator[str]:
     for case in r["cases"]:
-        if [said.get("error") for said in case["unsigned"]] != ["not_owed", "not_owed", "usage"]:
-            yield f"the spend's number alone, then with its sale, and then with a mistyped signature, got {case['unsigned']}"
+        if [said.get("error") for said in case["unsigned"]] != ["not_owed"] * 3:
+            yield f"the spend's number alone, then with its sale, and then with a forged signature, got {case['unsigned']}"
         if any("error" in said or said.get("state", "done") != "done" for said in case["orders"]) or not case["orders"][1].get("repeated"):
             yield f"an order with the whole receipt number, and its repeat, got {case['orders']}"
 

@@ -2,6 +2,7 @@
 """Has stewards make sales good, devices race to pay bills, and members prove and export it all, while nodes fail and lie and commands are killed. See README.md."""
 
 import glob
+import hashlib
 import os
 import re
 import shutil
@@ -24,6 +25,12 @@ from run import PATIENCE, RESERVE, Stuck, meanwhile, money, together
 
 NO_SIGNAL = ["--timeout", "1ns"]
 WALLET = ["--link", "--wallet", "https://wallet.example/"]
+
+
+def forged(number: str) -> str:
+    """Changes a digit of the signature in a receipt number, and mends the two digits that catch slips."""
+    body = number[:-9] + "01"[number[-9] == "0"] + number[-8:-2]
+    return body + hashlib.sha256(body.encode()).hexdigest()[:2]
 
 
 class Story(business.Story):
@@ -70,7 +77,7 @@ class Story(business.Story):
         case["bills_before"] = self.bills(case)
         number = re.findall(rf"\b{spend}:\w+", self.text(["payments", "--device", case["tills"][0]]).stdout)[0]
         order = ["cooperative", "make-good", *["--from", payer["account"]] * case["charged"], shop["account"], money(PRICE)]
-        case["unsigned"] = [self.insist([*order, short, *STEWARDS]) for short in (spend, number[:len(spend) + 1 + 34], number[:-9] + "01"[number[-9] == "0"] + number[-8:])]
+        case["unsigned"] = [self.insist([*order, short, *STEWARDS]) for short in (spend, number[:len(spend) + 1 + 34], forged(number))]
         self.order(intent := self.intend("made_good"), [*order, number])
         case["orders"] = [intent["answer"], self.insist([*order, number, *STEWARDS])]
         case["bills_between"], case["unprovable"] = self.bills(case), self.prove(["--device", case["tills"][0]], spend)
