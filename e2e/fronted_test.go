@@ -90,7 +90,10 @@ func newFrontedWorld(t *testing.T) *frontedWorld {
 		front := &http.Server{ErrorLog: log.New(io.Discard, "", 0), ConnContext: w.inSpell, Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			s := r.Context().Value(spellKey{}).(*spell)
-			if s.trouble == fewInReach && i > (len(committee.Nodes)-1)/3 {
+			w.mu.Lock()
+			silent := s.trouble == fewInReach && i > (len(committee.Nodes)-1)/3
+			w.mu.Unlock()
+			if silent {
 				<-r.Context().Done()
 				return
 			}

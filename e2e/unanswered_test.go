@@ -118,6 +118,33 @@ func TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce(t *testing
 	w.equal("the epoch, after another on purpose", w.do("committee show CHARTER").Epoch, 2)
 }
 
+func TestLong_ANewSecretThatArrivesDuringTheSecondTryIsReportedAsMade(t *testing.T) {
+	w := newFrontedWorld(t)
+	for epoch, flags := range []string{"", " --again"} {
+		change := "secret change " + adaAndBen + flags
+		first := w.timesOut(noQuorum, "%s", change)
+		w.during(noQuorum, func() {
+			var second sync.WaitGroup
+			defer second.Wait()
+			var said reply
+			second.Go(func() { said = w.try("%s --timeout 100s", change) })
+			w.eventually("the second order", func() bool {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				return len(w.spell.submitted) > 0
+			})
+			w.pass(0, first[0])
+			w.eventually("the handover", func() bool { return w.try("committee show CHARTER").Epoch == epoch+1 })
+			w.mu.Lock()
+			w.spell.trouble = noTrouble
+			w.mu.Unlock()
+			second.Wait()
+			w.equal("the error of "+change, said.Error, "")
+		})
+		w.equal("the epoch", w.do("committee show CHARTER").Epoch, epoch+1)
+	}
+}
+
 // The steward sees that a wage which timed out has arrived, and later pays another just like it.
 func TestLong_APaymentThatIsTakenForASecondTrySaysSo(t *testing.T) {
 	w := newFrontedWorld(t)

@@ -124,19 +124,28 @@ func (s *session) handOver(change func(present *protocol.Committee) (protocol.Ac
 			s.sent = false
 		}
 	}
-	if direct && err != nil && s.ctx.Err() == nil && s.wasMade(action) { // by an earlier try, at the last moment
+	if direct && err != nil && s.ctx.Err() == nil && s.wasMade(s.withSecretDrawn(action)) { // by an earlier try, at the last moment
 		return s.doneWith(action, protocol.Result{Code: protocol.Repeated}), nil
 	}
 	return result, err
 }
 
-// withRecentSecret gives a change that draws a new secret the one that the last handover brought in, if that was within a day.
-// Each run draws another, so only thus can a second try be the same change.
+// withRecentSecret is withSecretDrawn for a change that the last handover may have made, if that was within a day.
 func (s *session) withRecentSecret(change protocol.Action) protocol.Action {
-	roster := s.Roster()
-	old, at := roster.CommitteeOf(roster.Epoch()-1).SealKey, roster.HandoversSince(0)[roster.Epoch()-1].Outcome.Time
-	if !s.flags.again && change.Committee.SealKey != old && roster.Committee().SealKey != old && s.Newest().Time <= at.Add(client.OrderLife) {
-		change.Committee.SealKey = roster.Committee().SealKey
+	at := s.Roster().HandoversSince(0)[s.Roster().Epoch()-1].Outcome.Time
+	if s.flags.again || s.Newest().Time > at.Add(client.OrderLife) {
+		return change
+	}
+	return s.withSecretDrawn(change)
+}
+
+// withSecretDrawn gives a change that draws a new secret the new one with which its epoch has begun, if it has.
+// Each run draws another, so only thus can a second try be the same change.
+func (s *session) withSecretDrawn(change protocol.Action) protocol.Action {
+	if roster, next := s.Roster(), change.Committee; next.Epoch <= roster.Epoch() {
+		if old, drawn := roster.CommitteeOf(next.Epoch-1).SealKey, roster.CommitteeOf(next.Epoch).SealKey; next.SealKey != old && drawn != old {
+			next.SealKey = drawn
+		}
 	}
 	return change
 }
