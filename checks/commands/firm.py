@@ -2,11 +2,12 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import date, timedelta
 from typing import TYPE_CHECKING, Callable
 
 import judge
-from run import Person, Stuck, money
+from run import PATIENCE, Person, Stuck, money
 from service import Service
 
 if TYPE_CHECKING:
@@ -130,13 +131,21 @@ class Firm(Person):
         self.program = self.service.program = program
         self.service.start()
 
+    def repeat_all(self, account: str) -> None:
+        """A longer run has more names, so the limit is on each and not on them all."""
+        for payment in (payment for payment in self.named if payment["account"] == account):
+            self.w.deadline = (start := time.time()) + PATIENCE
+            self.repeat(payment)
+            if time.time() > start + 30:
+                raise Stuck(f"with no fault, {payment['rows'][:3]} took {time.time() - start:.0f} s to repeat")
+
     def close_books(self) -> dict:
         """Returns the record, once the faults and the jobs have ended. Every name and every bill's id is tried once more."""
         service = self.service
         for folder in *dict(self.customers).values(), self.office, self.office:
             self.ask("sync", folder, "--hand-in")
-        for payment in self.named:
-            self.repeat(payment)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(self.repeat_all, {payment["account"] for payment in self.named}))
         for bill in self.bills:
             bill["answers"].append(service.must("bills", {"id": bill["id"], "amount": bill["asked"]}))
         while (service.poll() or not service.hooks.keys() >= {e["id"] for e in service.events}) and time.time() < self.w.deadline:

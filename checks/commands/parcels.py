@@ -144,7 +144,7 @@ class Story(business.Story):
             ask["sent"] = min(ask["sent"], start)
         said = self.w.run(["parcel", "deliver", *CHARTER, "--out", out, *(p["file"] for p in parcels)], kill_after=kill_after)
         self.record["deliveries"].append({"kinds": [p["kind"] for p in parcels], "said": said, "rough": rough, "seconds": time.time() - start})
-        replies = [p | {"file": f"{out}/{p['file']}", "made": time.time()} for p in parcels if os.path.exists(self.w.path(f"{out}/{p['file']}"))]
+        replies: list[dict] = [p | {"file": f"{out}/{p['file']}", "made": time.time()} for p in parcels if os.path.exists(self.w.path(f"{out}/{p['file']}"))]
         for reply in replies:
             reply["ask"]["answered"] = min(reply["ask"]["answered"], reply["made"])
         self.record["files"] += [Path(self.w.path(x["file"])).read_bytes().hex() for x in parcels + replies if x["kind"] == "good"]
