@@ -149,6 +149,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [What the fixes cost together](cost-of-the-fixes.md) | Before and after the fixes in `bugs/`, on one machine. |
 | [Runs under faults](fault-runs.md) | Power cuts, partitions and liars on separate machines, and the independent checks. |
 | [The checks from outside](outside-checks.md) | Each run of the programs in `checks/`, and what it found. |
+| [Checking the commands again](checking-the-commands-again.md) | Each run of `checks/commands` after the sync was rebuilt, a second reading of three changes, and the check of disputes. |
 | [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
 | [Stories](stories.md) | Draw whole stories of devices and their members from a seed, and judge each step by a naive model. |
 | [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it; liars that forge votes. |
