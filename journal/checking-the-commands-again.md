@@ -27,6 +27,7 @@ The product was d6857fc6, except where a run says that it had the fix of 3940. T
 | the protocol's check, with `member_floods` alone | 5400214 | 154 | Held. |
 | `rebuilt` | 5400203 | 926 | **Failed**, by a limit of its own. |
 | `business`, its firms alone, with the new limit and the fix | 5400206 | 122 | Held. |
+| `rebuilt`, with the new limit and the fix, on quieter cores | 5400203 | 652 | Held. |
 
 ## What failed, and why
 
