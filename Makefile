@@ -83,11 +83,11 @@ fuzz:
 	@grep -rEo --include='*_test.go' '^func Fuzz\w*' . | sed -E 's|/[^/]*:func | |' | grep -E '$(FUZZ)' | \
 		xargs -P $(FUZZJOBS) -L 1 tools/fuzz/run '$(GO)' $(FUZZTIME)
 
-## check-outside: hold real committees under faults to checks/PROMISES.md, on the seed SEED or a new one; with -k -j2 and 8 cores, half an hour
+## check-outside: hold real committees under faults to checks/PROMISES.md, on the seed SEED or a new one; with -k -j2 and 8 cores, 45 minutes
 # Debian's python3-cryptography is for its own Python, which may not be the first on the path.
 PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
 SEED   := $(or $(SEED),$(shell date +%s))
-OUTSIDE = $(addprefix outside-,faults snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 upgrade-3.0.0 business orders losses tills parcels mirror)
+OUTSIDE = $(addprefix outside-,faults crowds snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 upgrade-3.0.0 business orders losses tills parcels disputes mirror)
 .PHONY: outside-builds $(OUTSIDE)
 check-outside: $(OUTSIDE)
 outside-builds: build
@@ -95,6 +95,8 @@ outside-builds: build
 $(OUTSIDE): outside-builds
 outside-faults:
 	$(PYTHON) checks/protocol/run.py bin $(SEED) 900
+outside-crowds:
+	$(PYTHON) checks/protocol/run.py bin $(SEED) 60 --faults crowds
 outside-snapshots:
 	$(PYTHON) checks/protocol/run.py bin/snapshots $(SEED) 120 --faults snapshot_kills,snapshot_lies,in_turn,storm,new_committee
 outside-mirror:
@@ -103,7 +105,7 @@ outside-orders:
 	$(PYTHON) checks/commands/run.py bin $(SEED) 150
 outside-upgrade-1.0.0 outside-upgrade-2.0.0 outside-upgrade-3.0.0:
 	$(PYTHON) checks/commands/upgrade.py bin $(SEED) $(@:outside-upgrade-%=%)
-outside-business outside-rebuilt outside-losses outside-tills outside-parcels:
+outside-business outside-rebuilt outside-losses outside-tills outside-parcels outside-disputes:
 	$(PYTHON) checks/commands/$(@:outside-%=%).py bin $(SEED)
 
 ## mutate: plant small bugs and list those that a package's own tests miss; MUTATE=device/pay.go picks folders or files
@@ -129,8 +131,8 @@ lint: web/node_modules/.package-lock.json
 	web/node_modules/.bin/tsc -p examples/shop && web/node_modules/.bin/eslint -c web/eslint.config.mjs examples
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs bench
-	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs --follow-imports=silent checks/builds.py checks/protocol/snapshots.py \
-		$(addprefix checks/commands/,books.py business.py carried.py firm.py parcels.py rebuilt.py service.py upgrade.py)
+	$(PYTHON) -m mypy --cache-dir=/dev/null --disallow-untyped-defs --follow-imports=silent checks/builds.py $(addprefix checks/protocol/,crowd.py proxies.py rooms.py snapshots.py) \
+		$(addprefix checks/commands/,books.py business.py carried.py disputed.py disputes.py firm.py parcels.py rebuilt.py service.py upgrade.py)
 
 # TypeScript and ESLint for lint, and axe for the browser tests.
 web/node_modules/.package-lock.json: web/package-lock.json

@@ -150,6 +150,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [What the fixes cost together](cost-of-the-fixes.md) | Before and after the fixes in `bugs/`, on one machine. |
 | [Runs under faults](fault-runs.md) | Power cuts, partitions and liars on separate machines, and the independent checks. |
 | [The checks from outside](outside-checks.md) | Each run of the programs in `checks/`, and what it found. |
+| [Checking the commands again](checking-the-commands-again.md) | Each run of `checks/commands` after the sync was rebuilt, a second reading of three changes, and the check of disputes. |
 | [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
 | [Stories](stories.md) | Draw whole stories of devices and their members from a seed, and judge each step by a naive model. |
 | [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it; liars that forge votes. |
@@ -167,6 +168,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Paying a request once](paying-once.md) | A payer with signal pledges a request at the ledger, and always hands its payment over. |
 | [One way to the committee](one-way-to-the-committee.md) | Whatever a device asks for, it then does what a sync would with the answers. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
+| [Checking the room](checking-the-room.md) | How the checks from outside make nodes put hand-ins off, and what those runs found. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [The review of the table of sales](review-of-the-table-of-sales.md) | What a second reader found in the migration, the names of payments and damaged files. |
 | [The review of screens, files and tills](review-of-screens-and-tills.md) | What a second reader found in long names, spreadsheets, the upgrade and a month-old till. |
