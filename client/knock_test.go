@@ -45,13 +45,19 @@ func longQueues(int) time.Duration { return 5 * time.Second }
 
 func TestInAGreatCrowdAPayeeLeavesTheQueuesToRefillsButNotForEver(t *testing.T) {
 	// For three minutes once an honest node has had no room, and otherwise for no longer than liars may hold it.
-	for denials, c := range map[int]struct{ settles, within float64 }{1: {55, 10}, 2: {85, 10}, 3: {210, 30}} {
+	// In the last case the nodes call it back at once, so that it knocks for nearly all of that time.
+	for _, c := range []struct {
+		denials         int
+		nodes           manner
+		settles, within float64
+	}{{1, full, 55, 10}, {2, full, 85, 10}, {3, full, 210, 30}, {3, manner{room: &Room{}}, 210, 30}} {
 		simulate(t, func(t *testing.T, n *network) {
 			d := &doorway{outage: newShortage(n), queue: longQueues}
+			n.set(c.nodes, all...)
 			n.crowd(300)
 			began, knocks := time.Now(), 0
 			var keeps *Appointment
-			for range denials {
+			for range c.denials {
 				keeps = d.visit(keeps).Appointment
 			}
 			n.set(roomy, all...)
@@ -63,8 +69,8 @@ func TestInAGreatCrowdAPayeeLeavesTheQueuesToRefillsButNotForEver(t *testing.T) 
 				require.Zero(t, d.uploads())
 			}
 			require.Len(t, r.Paid, 2)
-			require.InDelta(t, c.settles, time.Since(began).Seconds(), c.within, "after %d denials", denials)
-			require.True(t, knocks > 0 && knocks < 12, "it knocked %d times after %d denials", knocks, denials)
+			require.InDelta(t, c.settles, time.Since(began).Seconds(), c.within, "after %d denials", c.denials)
+			require.True(t, knocks > 0 && knocks < 12, "it knocked %d times after %d denials", knocks, c.denials)
 		})
 	}
 }
