@@ -200,6 +200,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [The review of the door](review-of-the-door.md) | What a reviewer tried on the proxies, the pace, the room and appointments, and what broke. |
 | [The review of the last changes](review-of-the-last-changes.md) | What a reviewer tried on giving way to refills, the turns of look-ups and the dates of carried grants. |
+| [The review of the final fixes](review-of-the-final-fixes.md) | What a reviewer tried on the bound on liars, carried grants and searches, and a second reading of the changed tests. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
 | [Earlier bugs](bugs.md) | What the tests found, how, and the fix. |
 | [Numbered bugs](bugs) | A page for each later one: its cause, its fix, its tests and its cost. The manual lists [the open ones](../docs/limits.md). |
