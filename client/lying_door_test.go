@@ -11,7 +11,6 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -104,11 +103,17 @@ func TestTwoLiarsCannotPassAShopBetweenThemOnASlowLineOrByHangingUp(t *testing.T
 }
 
 func TestALiarThatHangsUpAfterEachAnswerHoldsAShopUpFor110SecondsAtMost(t *testing.T) {
-	if knownbug.Shown(t, 4002, "held the receipts up") {
-		return
+	for _, pause := range []time.Duration{2 * time.Second, 4 * time.Second, 6 * time.Second, 7850 * ms} {
+		for _, answer := range []time.Duration{50 * ms, 2 * time.Second, 4 * time.Second, 7900 * ms} {
+			p := plot{why: Returning, usual: 150 * ms, honest: 150 * ms, liars: pause, hangUp: true, pays: true, lies: []lie{always(full), dolesOut(answer, 1000)}}
+			held := p.holds(t)
+			t.Log(pause, answer, held)
+			require.Less(t, held, promisedDelay, "with handshakes of %v and answers in %v", pause, answer)
+		}
 	}
-	p := plot{why: Returning, usual: 150 * ms, honest: 150 * ms, liars: 7850 * ms, hangUp: true, pays: true, lies: []lie{always(full), dolesOut(7900*ms, 1000)}}
-	if held := p.holds(t); held >= promisedDelay {
-		t.Fatalf("two liars held the receipts up for %v", held)
-	}
+}
+
+func TestAReturnStaysWithAnHonestNodeAtWhichItHasQueuedForLong(t *testing.T) {
+	p := plot{why: Returning, usual: 150 * ms, honest: 20 * time.Second}
+	require.Less(t, p.holds(t), 2*p.honest)
 }

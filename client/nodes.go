@@ -46,15 +46,15 @@ type stay struct {
 // A stay lasts for longestStay, even on a line where moving costs much. The node is then asked last for longer than another liar's stay can be.
 const longestStay, leftFor = 16 * time.Second, liarsHold
 
-// handedIn notes that the node which served last has had some hand-ins since a time, and leaves it once its stay is over.
+// stayed notes that the node which served last has had a request since a time, which counts for no more than most, and leaves it once its stay is over.
 // Otherwise a liar could keep a busy shop for many minutes, by taking a few at a time and answering just in time.
-func (c *Client) handedIn(since time.Time) {
+func (c *Client) stayed(since time.Time, most time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.stay.node != c.served.Key {
 		c.stay.node, c.stay.took = c.served.Key, 0
 	}
-	c.stay.took += min(time.Since(since), time.Since(c.stay.until)) // Calls may overlap.
+	c.stay.took += min(time.Since(since), time.Since(c.stay.until), most) // Calls may overlap.
 	if c.stay.until = time.Now(); c.stay.took >= longestStay {
 		c.left[c.served.Key], c.stay.took = time.Now().Add(leftFor), 0
 	}

@@ -18,7 +18,7 @@ Random plots seldom meet the worst case, so we then played each cause with the w
 | [4000](bugs/4000-one-liar-passed-for-an-honest-node.md) | One makes the honest nodes look slow, and denies room twice. | 195 s | 88 s |
 | [4001](bugs/4001-two-liars-passed-a-shop-between-them.md) | They pass the shop between them, on a slow line. | 259 s | 64 s |
 | 4001 | They do so on a quick line, by hanging up. | 504 s | 95 s |
-| [4002](bugs/4002-a-liar-that-hangs-up-draws-a-return-out.md), open | One denies, and the other hangs up after each answer. | 118 s | 118 s |
+| [4002](bugs/4002-a-liar-that-hangs-up-draws-a-return-out.md) | One denies, and the other hangs up after each answer. | 118 s | 87 s, by a later fix that this review did not see |
 
 None of these came from the fix of 3811. They have one root: the bound is a sum of separate timers, and nothing holds the sum. One deadline for a whole return would, but it needs a run in a real crowd.
 
