@@ -431,3 +431,48 @@ The timeline's rates are for each second, with the fourth run's in brackets. Its
 
 The fifth run changed the build, the seed and the machines at once. **What does keeping the bound on liars cost, on the same machines and with the same seed?**
 So this run plays the federation twice on one set of machines: with d6857fc6, which gives way for three minutes, and with 22b7b423, which keeps the bound. The nodes' code is the same in both.
+
+## The sixth run could not price the bound
+
+Both builds played the seed 5400102 on the same 26 machines, each from an empty ledger, and 22b7b423 went first. Node 5 lied, and node 3 lost power at 29 s and was started at 90 s. The two plays and their checks took 117 core-hours.
+
+**Both jammed and missed all four times, and the checker found no broken promise in either. The build that gives way did worse, but the host took over half of node 6's cores from it. So we still do not know what the bound costs.**
+In both, every sync finished, all 43.0 million receipts settled, and no spend was refused. Two times in a cell are the median and p99.
+
+| | Target | Keeps the bound (22b7b423) | Gives way (d6857fc6) |
+|---|---|---|---|
+| Informed | 5 s at p99 | 6.7; **95 s** | 21; **244 s** |
+| … in the first wave | | 3.8; 91 s | 9.6; 256 s |
+| … in the second wave | | 10.9; 68 s | 26; 86 s |
+| … of rural devices | | 6.0; 160 s | 18; 222 s |
+| Every vendor informed | 15 s | **229 s** | **264 s** |
+| All of a device's receipts settled | 120 s at p99 | 55; **204 s** | 99; **253 s** |
+| … in the first wave | | 110; 219 s | 182; 263 s |
+| … in the second wave | | 11.8; 69 s | 29; 114 s |
+| … of rural devices | | 11.3; 214 s | 30; 245 s |
+| … of vendors | | 190; 234 s | 223; 270 s |
+| The last receipt, after the end | 30 s | **32 s** | **106 s** |
+| An honest node's memory | 8 GiB | 5.9 GiB | 5.8 GiB |
+| Promises | all | all | all |
+| Cores stolen from node 6, in each of the first three minutes | | 2.1, 0.6 and 0.3 | 4.9, 4.5 and 3.9 |
+| Cores stolen from each other honest node, over those minutes | | 0.2 to 0.5 | 0.1 to 1.1 |
+| A command from 12 to 24 s, on nodes 0 to 4 | | 760 to 790 ms | 590 to 650 ms |
+| … on node 6 | | 1.3 s | 7.1 s |
+| Node 3 voted again at | | 215 s | 119 s |
+| Actions that found the lab full | | 371,000 | 2.1 million |
+
+### What spoils the comparison
+
+- **The same machines were not the same a quarter of an hour later.** In the second play node 6 fell behind at 23 s, and took no part until 75 s. With node 3 off, every quorum then needed the slow liar.
+  From 36 to 78 s a command took 3 to 4 s on nodes 0, 1, 2 and 4, where it had taken 0.7 to 0.8 s, and they had about three cores idle or more.
+- **The plays had parted before the builds can differ,** which is at about 51 s. From 36 to 51 s the nodes ordered 7,400 syncs a second in the first, and 2,600 in the second. By then 62,000 and 153,000 devices had no refill.
+- **The lab was full in both.** The host stole about 1.1 cores from a machine with devices on average, and 4 from the worst. The lab's processes waited 2.2 to 2.3 times as long as they ran.
+- **Each build played once, in one order.** The second had new keys and other ports, so that the first committee could be started again beside it for its check.
+
+### What the sixth run shows
+
+1. **The build that keeps the bound has jammed on both of its seeds,** with 87 and 95 s at p99. As in the fifth run, its first wave was already behind before any payee had to queue, and node 6 was short of cores. So neither run blames the bound, and neither clears it.
+2. **Giving way does not prevent a jam when a third node is slow.** That is one fault more than the targets ask for, and it cost only time. The fourth run's 14.5 s is from one run, in which the host took little.
+3. **A node catches up slowly while the committee is at full speed.** Node 3 took 106 s in the first play, with over three cores idle, and 88 s in the fifth run. So five honest nodes served the second wave both times. In the second play it took 8 s, when blocks came at 2.9 a second and not 5. We have not found the cause.
+
+**Our mistake was to take the same machines for the same cores.** Node 6 lost 3.8 and 3.0 cores in the two set-ups. We did not look, since a set-up had not foretold the run before. Pricing the bound needs cores that nobody else uses, or several plays of each build in turn.
