@@ -476,3 +476,8 @@ In both, every sync finished, all 43.0 million receipts settled, and no spend wa
 3. **A node catches up slowly while the committee is at full speed.** Node 3 took 106 s in the first play, with over three cores idle, and 88 s in the fifth run. So five honest nodes served the second wave both times. In the second play it took 8 s, when blocks came at 2.9 a second and not 5. We have not found the cause.
 
 **Our mistake was to take the same machines for the same cores.** Node 6 lost 3.8 and 3.0 cores in the two set-ups. We did not look, since a set-up had not foretold the run before. Pricing the bound needs cores that nobody else uses, or several plays of each build in turn.
+
+## The question for the seventh run
+
+Four fixes have since changed what happens in a crowd: [3920](bugs/3920-a-stall-is-invited-and-then-put-off.md), and [4000 to 4002](review-of-the-final-fixes.md). None has run in one of this size, and one machine cannot hold it.
+**Does the build that we release keep every promise on the whole federation, and what are its times?** The manual gives this run's figures, whatever they are.
