@@ -8,6 +8,6 @@ Found by: a model, in [the review of the final fixes](../review-of-the-final-fix
 
 **Cause.** The 55 s leave room for a second visit of 53 s, which allows for one handshake. Only hand-ins count towards a node's stay, so the refill and the first read are not bounded by it.
 
-**Fix.** Every request of a return counts towards the node's stay, and the same shop settles in 87 s. Counting them in full would have made a payee that had queued for 16 s at an honest node leave it and queue again. So a request with no hand-ins counts for half a stay at most. 1,500 more of the review's random plots then kept the bound.
+**Fix.** Every request of a return counts towards the node's stay, and the same shop settles in 87 s. Counting them in full would have made a payee that had queued for 16 s at an honest node leave it and queue again. So a request with no hand-ins counts for half a stay at most. In 1,500 more of the review's random plots, the longest delay was then 92 s.
 
 **Tests.** `TestALiarThatHangsUpAfterEachAnswerHoldsAShopUpFor110SecondsAtMost` and `TestAReturnStaysWithAnHonestNodeAtWhichItHasQueuedForLong`, in `client`.
