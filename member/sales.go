@@ -37,6 +37,8 @@ type Cursor struct {
 type Found struct {
 	Payments []*sales.Payment `json:"payments"`
 	Next     *Cursor          `json:"next,omitzero"` // nil at the end
+	// Fetched is how many lines this step fetched from the nodes, which depends on the device's connection.
+	Fetched int `json:"fetched,omitzero"`
 }
 
 // effort is how many rows one step of a search looks at.
@@ -53,9 +55,9 @@ func (a Account) Sales(ctx context.Context, c *client.Client, s Search) (Found, 
 	return device.FromTable(a.Device, func(t *sales.Table) Found {
 		found, next := t.List(q)
 		if next != nil {
-			return Found{found, &Cursor{Date: next.Date, Number: next.Number}}
+			return Found{Payments: found, Next: &Cursor{Date: next.Date, Number: next.Number}}
 		} else if t.Floor.At != 0 && !s.Oldest && s.From <= t.Floor.At.Add(sales.ShowWithin) {
-			return Found{found, &Cursor{Date: t.Floor.At.Std().Unix(), Beyond: true}}
+			return Found{Payments: found, Next: &Cursor{Date: t.Floor.At.Std().Unix(), Beyond: true}}
 		}
 		return Found{Payments: found}
 	})
@@ -72,7 +74,7 @@ func (a Account) beyond(ctx context.Context, c *client.Client, cursor []byte, q 
 		return Found{}, err
 	}
 	return device.FromTable(a.Device, func(t *sales.Table) Found {
-		found := Found{Payments: []*sales.Payment{}}
+		found := Found{Payments: []*sales.Payment{}, Fetched: len(page.Lines)}
 		for _, p := range t.Beyond(page) {
 			if at := protocol.Time(p.Time); q.From <= at && (q.To == 0 || at < q.To) && (q.Keep == nil || q.Keep(p)) {
 				found.Payments = append(found.Payments, p)
