@@ -207,9 +207,12 @@ func (x *exchange) report() error {
 	return err
 }
 
+// mostCut is how many bytes of a log may go in short segments. Those can use only the device's own budget at the ledger, which its log's end needs too.
+const mostCut = 3 << 19
+
 // handOver submits the device's offers, a segment at a time, to the end of its log.
 func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
-	for d, whole := x.device, false; ; {
+	for d, whole, sent := x.device, false, 0; ; {
 		if d.LimitOffers(x.step()); whole {
 			d.LimitOffers(0)
 		}
@@ -245,6 +248,8 @@ func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protoco
 		} else if x.plan.Behind != nil {
 			x.plan.Behind(synced.Status)
 		}
+		sent += len(offer.Command)
+		whole = whole || sent >= mostCut
 	}
 }
 
