@@ -134,6 +134,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 
 | Page | The choice |
 |---|---|
+| [The figures of version 4](final-figures.md) | The runs behind the manual's figures, and what got worse. |
 | [The baseline](baseline.md) | The first commit that did the whole job, and what has been gained since. |
 | [The lab](lab.md) | Real devices and fresh connections, on a schedule that never waits for the committee. |
 | [Receipts in the lab](receipts-in-the-lab.md) | Payees draw their receipts from the seed, and the checker adds them up. The whole reconnect, before it was made fast. |
