@@ -481,3 +481,42 @@ In both, every sync finished, all 43.0 million receipts settled, and no spend wa
 
 Four fixes have since changed what happens in a crowd: [3920](bugs/3920-a-stall-is-invited-and-then-put-off.md), and [4000 to 4002](review-of-the-final-fixes.md). None has run in one of this size, and one machine cannot hold it.
 **Does the build that we release keep every promise on the whole federation, and what are its times?** The manual gives this run's figures, whatever they are.
+
+## The seventh run kept every promise, and jammed
+
+The build is 04158904, and the seed is 5400103. It took 70 core-hours. Node 5 lied as before. Node 3 lost power at 29 s, was started at 90 s, and was not voting until 206 s, since it took 29 s to replay and 86 s to catch up.
+
+**The checker found no broken promise, but three of the four times are missed.** Every sync finished, all 43.2 million receipts settled, and no spend was refused.
+
+| | Target | This run |
+|---|---|---|
+| Informed, p99 | 5 s | **66 s** (the median is 4.8 s, and the longest 264 s) |
+| Every vendor informed | 15 s | **205 s** (the median is 2.7 s) |
+| All of a device's receipts settled, p99 | 120 s | **194 s** (the median is 47 s) |
+| The last receipt, after the end | 30 s | 24 s |
+| An honest node's memory | 8 GiB | 5.8 GiB |
+| Promises | all | all |
+
+| Who | Devices | The wait: median; p99 | Informed: median; p99 | Settled: median; p99 | In one visit |
+|---|---|---|---|---|---|
+| The first wave | 498,352 | 2.4; 62 s | 2.8; 66 s | 101; 203 s | 7% |
+| The second wave | 401,227 | 6.8; 54 s | 7.2; 56 s | 7.6; 60 s | 98% |
+| Rural devices | 100,060 | 3.9; 136 s | 4.6; 138 s | 8.5; 191 s | 82% |
+| Vendors | 200 | 2.2; 47 s | 2.7; 83 s | 181; 229 s | 1 of 200 |
+
+The jam has the fifth run's shape. From 51 to 180 s the listen queues dropped 177,000 to 268,000 packets a second, and five honest nodes served the second wave.
+The times are shorter than the fifth run's, but the seed and the machines differ too, so we cannot credit the fixes.
+
+### What spoils the seventh run's times
+
+**We replaced two machines before any device had started.** In the last minute of a first enrolment the host took 2.7 cores from node 0, 2.1 from node 2 and 1.1 from node 6. We replaced the first two, once each, and began again from an empty ledger.
+In the second enrolment it took 1.8 from node 3 and 1.5 from node 4, and we went on. There was one timed run.
+
+| Cores stolen from node | 0 | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| 0 to 60 s | 1.5 | 0.4 | 0.3 | 1.2, while up | 1.4 | 0.2 | 0.9 |
+| 60 to 120 s | 0.8 | 0.2 | 0.2 | 1.4, while up | 0.3 | 0.7 | 1.6 |
+| 120 to 180 s | 0.7 | 0.3 | 0.2 | 1.0 | 0.3 | 1.1 | 0.2 |
+
+- **Replacing them did not give us quiet machines.** Node 6 lost 2.5 cores from 51 to 66 s, just when the jam set in and payees began to queue. So this run cannot price the bound either.
+- **The lab was seldom full.** Only 3,913 actions found it so, against 504,000 in the fifth run. But its processes waited 2.6 times as long as they ran, and began actions 0.9 s late at p99. Until 180 s the host stole 1.2 cores from a machine with devices on average, and 3.7 from the worst.
