@@ -520,3 +520,18 @@ In the second enrolment it took 1.8 from node 3 and 1.5 from node 4, and we went
 
 - **Replacing them did not give us quiet machines.** Node 6 lost 2.5 cores from 51 to 66 s, just when the jam set in and payees began to queue. So this run cannot price the bound either.
 - **The lab was seldom full.** Only 3,913 actions found it so, against 504,000 in the fifth run. But its processes waited 2.6 times as long as they ran, and began actions 0.9 s late at p99. Until 180 s the host stole 1.2 cores from a machine with devices on average, and 3.7 from the worst.
+
+## Why we kept the bound on liars, and what to try next
+
+The only run that did not jam gave way for three minutes, which breaks the bound. It also had the quietest host, and the same build did worst of all on a busy one. So we do not know what the bound costs, and we kept it, since it is a promise.
+To undo that, make `until` in `client/knock.go` always `longestKnocking` after the first visit.
+
+We thought of these, and built none.
+
+| Option | What we expect |
+|---|---|
+| Take f+1 full doors as proof that an honest node has no room | It is small, but a slow line looks the same, so the bound would gain an exception. |
+| The node that puts a payee off shows it that f peers have signed that they have no room either | One visit would then prove the shortage, so payees could give way for three minutes within the bound. It is a new signed message. We would try this first. |
+| A second port for returns, which a node serves only when the first is empty | Refills would go first with no help from devices. Every charter and proxy would need the address. |
+| Find out why a restarted node catches up in 86 to 106 s with cores idle | It took 21 s in the fourth run. Meanwhile five honest nodes must serve the second wave. |
+| Let the lab's stopped clocks run on from where they stood | Each device would save a refused question and a round trip. That is the lab's cost, and not a wallet's. |

@@ -28,4 +28,6 @@ On [the whole federation at a6f840cf](../the-whole-federation.md), they came bac
 
 **Since [returns earn room](../room-for-returns.md),** that jam ends, and the model's last payee reads after 101 s in all 60 crowds. What is still open is that an overload costs more than its own time. The slowest refill of the whole federation took 107 s, and one-core nodes need 108 s more to settle an overload's receipts. In the model, whose full queues refuse callers, nodes finish 79% of their best rate.
 
+**With the bound on liars restored** ([3811](3811-giving-way-outlasts-the-bound-on-liars.md)), the whole federation jammed for three minutes in each of three runs, and was informed in 66 to 95 s. Every promise was kept.
+
 **Test.** `client/crowd_test.go`, `TestAFullDoorLetsADeviceFinishItsSyncButNotStayOn`, `TestSeatsGiveWayToNewcomersWhenDescriptorsRunShort` and `TestLong_PayeesWhomFiveNodesCouldServeWithinTwoMinutesAllReadInThatTime` cover what is mended. `TestAnOverloadCostsNodesNoMoreThanATenthOfTheirRate` is expected to fail, and `bench/overload.py` shows the same on real nodes.
