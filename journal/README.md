@@ -169,6 +169,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Paying a request once](paying-once.md) | A payer with signal pledges a request at the ledger, and always hands its payment over. |
 | [One way to the committee](one-way-to-the-committee.md) | Whatever a device asks for, it then does what a sync would with the answers. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
+| [The last check of version 4](the-last-check-of-version-4.md) | Every outside check on two new seeds, and the five runs that failed. |
 | [Checking the room](checking-the-room.md) | How the checks from outside make nodes put hand-ins off, and what those runs found. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [The review of the table of sales](review-of-the-table-of-sales.md) | What a second reader found in the migration, the names of payments and damaged files. |

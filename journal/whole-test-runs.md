@@ -14,4 +14,6 @@ While one visit and parcels were built, five of its runs failed or were stopped 
 
 Then a commit that had passed failed on another machine, in the test of random damage to WebKit's store. That was [bug 3900](bugs/3900-webkits-two-pages.md).
 
+The next run, beside the simulation, failed one browser test, which was [bug 4020](bugs/4020-a-search-stopped-early-on-a-poor-line.md).
+
 Most of these tests lie outside the packages that had changed, which is why the branches had passed. So run `go test ./e2e ./lab/planted` and the long tests of `web` before a merge.
