@@ -10,7 +10,7 @@ Only the fix of bug 4021 came later. **Five of the 28 runs failed, and none of t
 | `crowds` | Held, with 4,216 receipts put off. | **Failed,** by two mistakes of the checker. |
 | `snapshots` | Held. | **Failed,** by a mistake of the harness. |
 | `parcels` | Held. | **Failed,** by a mistake of the harness. |
-| `rebuilt` | **Failed,** by [bug 4021](bugs/4021-short-segments-used-the-budget-for-a-logs-end.md). | **Failed,** since a rebuild was too slow. |
+| `rebuilt` | **Failed,** by [bug 4021](bugs/4021-short-segments-used-the-budget-for-a-logs-end.md). With its fix, the same seed held. | **Failed,** since a rebuild was too slow. |
 
 The simulation passed 2,000 new seeds from 5400001 at 779e9772, and 2,000 more from 5410001 at 04158904.
 
