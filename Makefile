@@ -35,7 +35,7 @@ install: build
 	install bin/tallyline bin/tallyline-node bin/tallyline-lab bin/tallyline-lab-worker '$(DESTDIR)$(PREFIX)/bin'
 
 ## dist: the release's archives for Linux and macOS, on amd64 and arm64, and their checksums, in dist/
-VERSION = 4.0.0
+VERSION = 5.0.0
 dist:
 	$(GO) run ./tools/dist $(TAGS) -version $(VERSION) -commit '$(COMMIT)'
 
@@ -87,7 +87,7 @@ fuzz:
 # Debian's python3-cryptography is for its own Python, which may not be the first on the path.
 PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
 SEED   := $(or $(SEED),$(shell date +%s))
-OUTSIDE = $(addprefix outside-,faults crowds snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 upgrade-3.0.0 business orders losses tills parcels disputes mirror)
+OUTSIDE = $(addprefix outside-,faults crowds snapshots rebuilt upgrade-1.0.0 upgrade-2.0.0 upgrade-3.0.0 upgrade-4.0.0 business orders losses tills parcels disputes mirror)
 .PHONY: outside-builds $(OUTSIDE)
 check-outside: $(OUTSIDE)
 outside-builds: build
@@ -103,7 +103,7 @@ outside-mirror:
 	$(PYTHON) checks/protocol/run.py bin $(SEED) 12 --disaster mirror_7
 outside-orders:
 	$(PYTHON) checks/commands/run.py bin $(SEED) 150
-outside-upgrade-1.0.0 outside-upgrade-2.0.0 outside-upgrade-3.0.0:
+outside-upgrade-1.0.0 outside-upgrade-2.0.0 outside-upgrade-3.0.0 outside-upgrade-4.0.0:
 	$(PYTHON) checks/commands/upgrade.py bin $(SEED) $(@:outside-upgrade-%=%)
 outside-business outside-rebuilt outside-losses outside-tills outside-parcels outside-disputes:
 	$(PYTHON) checks/commands/$(@:outside-%=%).py bin $(SEED)

@@ -14,7 +14,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-RELEASES = {"1.0.0": "ded9d1a5", "2.0.0": "d2daf9ed", "3.0.0": "00f66016"}
+RELEASES = {"1.0.0": "ded9d1a5", "2.0.0": "d2daf9ed", "3.0.0": "00f66016", "4.0.0": "e5629717"}
 
 # WRONG_CLOCK and LIE exist only in these builds, and the checks set them. They have no gain to measure; journal/outside-checks.md has the runs.
 WRONG_CLOCK = """package time

@@ -78,7 +78,7 @@ func TestPeriodsAndTheSecretChangeWhileAPhoneIsAway(t *testing.T) {
 	node("vouch", "--dir", w.Nodes[1].Dir, w.path("card.json"))
 	w.do("committee change STEWARD --remove node0 --add card.json")
 	w.waitReady(w.Nodes[1:])
-	w.says(node("status", "--charter", w.CharterFile()), "BUILD", "RULES", "version 4 of the rules")
+	w.says(node("status", "--charter", w.CharterFile()), "BUILD", "RULES", "version 5 of the rules")
 	w.Nodes[1].Kill()
 	w.do("sync --device phone")
 	w.do("receive --device till %s", w.do("pay --device phone %s 2.00", shop).Receipt)

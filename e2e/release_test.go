@@ -10,8 +10,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// These are the commits of releases 1.0.0 and 2.0.0.
-const firstRelease, secondRelease, thirdRelease = "ded9d1a5", "d2daf9ed", "00f66016"
+// These are the commits of releases 1.0.0 to 4.0.0.
+const firstRelease, secondRelease, thirdRelease, fourthRelease = "ded9d1a5", "d2daf9ed", "00f66016", "e5629717"
 
 // withRelease returns the same world with the tallyline of a release, built from the repository's history.
 func (w *world) withRelease(commit string) *world {

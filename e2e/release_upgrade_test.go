@@ -168,6 +168,28 @@ func TestLong_ACommitteeOfTheThirdReleaseIsUpgradedWithANodeThatItLeftStuck(t *t
 	r.auditAll()
 }
 
+func TestLong_ACommitteeOfTheFourthReleaseIsUpgradedAndItsDevicesCarryOn(t *testing.T) {
+	r := startRelease(t, fourthRelease, 4)
+	r.old.do("device add CHARTER --recovery farm.key --device tablet")
+	r.old.do("standing add --device tablet --id rent --every month --first 2099-01-01 %s 5", r.shop)
+	r.sell()
+	r.move(0, r.newNode)
+	r.move(1, r.newNode) // From here on, no block is certified unless both builds agree on it.
+	r.sell()
+	r.goBack(0)
+	r.finish(0, 2, 3)
+
+	// One account has a device of each build, and each pledges a bill and pays it.
+	for name, build := range map[string]*world{"phone": r.world, "tablet": r.old} {
+		build.do("sync --device %s --want 10", name)
+		r.old.do("receive --device till %s", build.do("pay --device %s %s", name, r.old.do("request --device till 2").Request).Receipt)
+		build.do("sync --device %s", name)
+	}
+	r.says(r.text("standing list --device tablet"), "rent")
+	r.equal("the shop's balance", r.old.do("balance --device till").Balance, r.sales*1_00+2*2_00)
+	r.auditAll()
+}
+
 // waitAtEachNode waits for a turn in the form that release 2.0.0 has.
 func (r *released) waitAtEachNode() {
 	transport, key := dial.New(dial.Options{}), fixture.Must(keyfile.ReadRecovery(r.path("shop.key")))

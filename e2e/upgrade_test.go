@@ -27,10 +27,10 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// overlayVersion5 applies testdata/version5.patch to copies of its files, and returns an overlay for go build.
-func overlayVersion5(w *world) string {
+// overlayVersion6 applies testdata/version6.patch to copies of its files, and returns an overlay for go build.
+func overlayVersion6(w *world) string {
 	root, copies := fixture.Must(filepath.Abs("..")), w.TempDir()
-	patch, replace := filepath.Join(root, "e2e/testdata/version5.patch"), map[string]string{}
+	patch, replace := filepath.Join(root, "e2e/testdata/version6.patch"), map[string]string{}
 	for _, match := range regexp.MustCompile(`(?m)^--- a/(.*)$`).FindAllStringSubmatch(string(fixture.Must(os.ReadFile(patch))), -1) {
 		from, to := filepath.Join(root, match[1]), filepath.Join(copies, match[1])
 		w.check(os.MkdirAll(filepath.Dir(to), 0o700))
@@ -47,12 +47,12 @@ func overlayVersion5(w *world) string {
 	return overlay
 }
 
-func TestThePatchForVersion5StillApplies(t *testing.T) { overlayVersion5(&world{T: t}) }
+func TestThePatchForVersion6StillApplies(t *testing.T) { overlayVersion6(&world{T: t}) }
 
-// An upgrade is a committee under load, which starts on this build and moves to version 5.
+// An upgrade is a committee under load, which starts on this build and moves to version 6.
 type upgrade struct {
 	*world
-	newer   *world // runs version 5's tallyline
+	newer   *world // runs version 6's tallyline
 	newNode string
 	load    *load
 
@@ -62,9 +62,9 @@ type upgrade struct {
 func TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 	w := ownWorld(t, local.Spec{})
 	bin := t.TempDir()
-	build := exec.Command("go", "build", "-tags", "grpcnotrace", "-overlay", overlayVersion5(w), "-o", bin, "../cmd/tallyline", "../cmd/tallyline-node")
+	build := exec.Command("go", "build", "-tags", "grpcnotrace", "-overlay", overlayVersion6(w), "-o", bin, "../cmd/tallyline", "../cmd/tallyline-node")
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building version 5: %v\n%s", err, out)
+		t.Fatalf("building version 6: %v\n%s", err, out)
 	}
 	boastfulNode := buildBoastfulNode(w)
 	u := upgrade{world: w, newNode: filepath.Join(bin, "tallyline-node")}
@@ -77,14 +77,14 @@ func TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 	for i := range 4 {
 		u.upgradeNode(i)
 	}
-	u.version5IsRefused()
+	u.version6IsRefused()
 	u.upgradeNode(4)
-	u.says(u.newer.refused("node_not_ready", "rules change STEWARD --to 5").Message, "node5", "node6", "upgrade")
+	u.says(u.newer.refused("node_not_ready", "rules change STEWARD --to 6").Message, "node5", "node6", "upgrade")
 	oldNode := w.Nodes[5].Command[0]
 	u.restartAs(w.Nodes[5], boastfulNode)
 	u.upgradeNode(6)
-	u.orderVersion5(oldNode, w.Nodes[5], w.Nodes[6])
-	u.version5IsInForce()
+	u.orderVersion6(oldNode, w.Nodes[5], w.Nodes[6])
+	u.version6IsInForce()
 	u.oldDevicesCarryOn()
 	for i := 5; i < 7; i++ {
 		u.upgradeNode(i)
@@ -121,27 +121,27 @@ func (u upgrade) restartAs(node *local.Node, program string) {
 	u.load.awaitRound()
 }
 
-// version5IsRefused runs while four nodes of seven support it. They must behave as the other three do.
-func (u upgrade) version5IsRefused() {
-	u.says(u.newer.refused("node_not_ready", "rules change STEWARD --to 5").Message, "node4", "node5", "node6", "upgrade")
+// version6IsRefused runs while four nodes of seven support it. They must behave as the other three do.
+func (u upgrade) version6IsRefused() {
+	u.says(u.newer.refused("node_not_ready", "rules change STEWARD --to 6").Message, "node4", "node5", "node6", "upgrade")
 	u.newer.refused("newer_version", "account double STEWARD --account %s", u.giver)
 	u.newer.refused("newer_version", "pay --device new-phone %s 4.00 --ref gift", u.shop)
-	u.equal("a grant under version 4", u.newer.do("sync --device new-phone --want 50").Remaining, 50_00)
+	u.equal("a grant under version 5", u.newer.do("sync --device new-phone --want 50").Remaining, 50_00)
 
 	var status struct {
 		Rules int
 		Nodes []struct{ Rules int }
 	}
 	u.check(json.Unmarshal(fixture.Must(u.program("tallyline-node status --json --charter %s", u.CharterFile()).Output()), &status))
-	u.equal("the rules in force, and each node's", status, "{4 [{5} {5} {5} {5} {4} {4} {4}]}")
+	u.equal("the rules in force, and each node's", status, "{5 [{6} {6} {6} {6} {5} {5} {5}]}")
 }
 
-// orderVersion5 leaves two nodes on the old build. One is running, and sees the order. The other is put back to it,
+// orderVersion6 leaves two nodes on the old build. One is running, and sees the order. The other is put back to it,
 // first with the handover on its disk, and then with an empty one, so that it must learn of it from its peers.
-func (u upgrade) orderVersion5(oldNode string, running, down *local.Node) {
-	u.newer.do("rules change STEWARD --to 5")
+func (u upgrade) orderVersion6(oldNode string, running, down *local.Node) {
+	u.newer.do("rules change STEWARD --to 6")
 	u.eventually("the old node to stop", func() bool { return running.PID() == 0 })
-	u.says(string(fixture.Must(os.ReadFile(running.LogFile()))), "version 5 of the rules", "upgrade it")
+	u.says(string(fixture.Must(os.ReadFile(running.LogFile()))), "version 6 of the rules", "upgrade it")
 	u.eventually("a node to save the handover", func() bool { return fixture.Must(membership.LoadRoster(down.Home)).Epoch() == 1 })
 	down.Stop()
 	u.load.awaitRound()
@@ -152,7 +152,7 @@ func (u upgrade) orderVersion5(oldNode string, running, down *local.Node) {
 		again := exec.CommandContext(ctx, oldNode, "run", "--dir", node.Dir)
 		out, _ := again.CombinedOutput()
 		u.equal("the exit status of an old node that is started again", again.ProcessState.ExitCode(), 1)
-		u.says(string(out), "version 5 of the rules", "upgrade it")
+		u.says(string(out), "version 6 of the rules", "upgrade it")
 	}
 	stopsAgain(running)
 	stopsAgain(down)
@@ -160,11 +160,11 @@ func (u upgrade) orderVersion5(oldNode string, running, down *local.Node) {
 	stopsAgain(down)
 }
 
-func (u upgrade) version5IsInForce() {
+func (u upgrade) version6IsInForce() {
 	u.newer.do("account double STEWARD --account %s", u.giver)
 	u.equal("the limit", u.balance("giver").Limit, 200_00)
 	u.newer.do("pay --device new-phone %s 40.00", u.shop)
-	u.equal("a grant under version 5", u.newer.do("sync --device new-phone").Remaining, 30_00)
+	u.equal("a grant under version 6", u.newer.do("sync --device new-phone").Remaining, 30_00)
 }
 
 // oldDevicesCarryOn runs the old build of tallyline, on a phone that has been offline since before the upgrade, and on a till.
@@ -298,9 +298,9 @@ func (l *load) finish() {
 func TestLong_OneLiarThatClaimsTheNewRulesCannotStopTheLedger(t *testing.T) {
 	w := ownWorld(t, local.Spec{})
 	bin := t.TempDir()
-	build := exec.Command("go", "build", "-tags", "grpcnotrace", "-overlay", overlayVersion5(w), "-o", bin, "../cmd/tallyline", "../cmd/tallyline-node")
+	build := exec.Command("go", "build", "-tags", "grpcnotrace", "-overlay", overlayVersion6(w), "-o", bin, "../cmd/tallyline", "../cmd/tallyline-node")
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building version 5: %v\n%s", err, out)
+		t.Fatalf("building version 6: %v\n%s", err, out)
 	}
 	newer := &world{T: t, Committee: w.Committee, work: w.work, cli: filepath.Join(bin, "tallyline")}
 	w.member("farm", "100", "phone")
@@ -310,7 +310,7 @@ func TestLong_OneLiarThatClaimsTheNewRulesCannotStopTheLedger(t *testing.T) {
 		w.startNode(node)
 	}
 	liar := w.Nodes[4] // It does only what any node could: it says yes, and then nothing.
-	if newer.try("rules change STEWARD --to 5").status == 0 {
+	if newer.try("rules change STEWARD --to 6").status == 0 {
 		w.eventually("the old nodes to stop", func() bool { return w.Nodes[5].PID() == 0 && w.Nodes[6].PID() == 0 })
 	}
 	liar.Pause()

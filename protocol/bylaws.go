@@ -13,7 +13,7 @@ import (
 
 // NewestRules is the newest version of the rules that this build supports. It supports all the earlier
 // ones too, since old blocks replay under their own. CONTRIBUTING.md says how to add a version.
-const NewestRules = 4
+const NewestRules = 5
 
 // Bylaws are all that governs one epoch, apart from who its nodes are. The charter has the first.
 // Only a handover changes them, so whoever can verify a confirmation also knows the bylaws that it was made under.

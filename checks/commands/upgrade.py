@@ -21,7 +21,7 @@ from run import CHARTER, NODES, PATIENCE, Stuck, World, keys, meanwhile, money
 from tills import good
 
 LONG_NOTE, LONG_NAME = "одиннадцать банок мёда и дюжина яиц", "Ферма " + "Длинноимённая" * 4
-RULES = 4  # the newest version that this build supports
+RULES = 5  # the newest version that this build supports
 UPDATE = "newer_version", "unknown_committee"  # the doubts that an old till may have of a new receipt
 
 
