@@ -21,7 +21,7 @@ import (
 // eachCoop tests a copy of what each release's programs left of a cooperative. make.sh.txt, beside it, says what they did.
 func eachCoop(t *testing.T, test func(*world)) {
 	t.Parallel()
-	for _, f := range []frozen{version2, version3} {
+	for _, f := range []frozen{version2, version3, version4} {
 		t.Run(f.name, func(t *testing.T) {
 			w := &world{T: t, work: t.TempDir(), Committee: new(local.Committee)}
 			w.check(os.CopyFS(w.work, os.DirFS(f.dir+"/coop")))

@@ -46,11 +46,12 @@ var (
 	version1 = frozen{name: "version 1", dir: frozenDir, oldCheckpoint: true, oldIndex: true}
 	version2 = frozen{name: "version 2", dir: frozenDir + "/version2"}
 	version3 = frozen{name: "version 3", dir: frozenDir + "/version3"}
+	version4 = frozen{name: "version 4", dir: frozenDir + "/version4"}
 )
 
 func eachVersion(t *testing.T, test func(*testing.T, frozen)) {
 	t.Parallel()
-	for _, f := range []frozen{version1, version2, version3} {
+	for _, f := range []frozen{version1, version2, version3, version4} {
 		t.Run(f.name, func(t *testing.T) { test(t, f) })
 	}
 }

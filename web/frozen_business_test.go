@@ -34,14 +34,18 @@ type business struct {
 	shop, mill protocol.Amount
 }
 
-const shopOfVersion2 = 9_00 + 5_00 + 1_50 + 6_00 + 2_50 - 45_00 - 1_00 - 24_00 - 41_00 - 3_30
+const (
+	shopOfVersion2 = 9_00 + 5_00 + 1_50 + 6_00 + 2_50 - 45_00 - 1_00 - 24_00 - 41_00 - 3_30
+	shopOfVersion3 = shopOfVersion2 + (10_00 - 2_00) + (10_00 - 1_00) + (4_00 - 3_00) + (10_00 - 3_00) + 8_00 + 3_00 + (5_00 - 50)
+	millOfVersion3 = -6_20 + (10_00 - 2_00) + (4_00 - 3_00)
+)
 
 func eachBusiness(t *testing.T, test func(*testing.T, business)) {
 	t.Parallel()
 	for _, b := range []business{
 		{businessData, 2, []string{"accepted", "unshown"}, shopOfVersion2, -6_20},
-		{"../version3/business/", 3, []string{"accepted", "unshown", "discounted while unsettled"},
-			shopOfVersion2 + (10_00 - 2_00) + (10_00 - 1_00) + (4_00 - 3_00) + (10_00 - 3_00) + 8_00 + 3_00 + (5_00 - 50), -6_20 + (10_00 - 2_00) + (4_00 - 3_00)},
+		{"../version3/business/", 3, []string{"accepted", "unshown", "discounted while unsettled"}, shopOfVersion3, millOfVersion3},
+		{villageData, 4, []string{"accepted", "unshown", "discounted while unsettled"}, shopOfVersion3, millOfVersion3},
 	} {
 		t.Run(fmt.Sprint("version ", b.rules), func(t *testing.T) {
 			t.Parallel()
