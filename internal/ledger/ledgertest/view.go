@@ -152,6 +152,10 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		view.Inbox, err = c.ledger.Inbox(q)
 	case protocol.QueryReport:
 		view.Report, err = c.ledger.Report(q)
+	case protocol.QueryVerdicts:
+		view.Verdicts, err = c.ledger.Verdicts(q)
+	case protocol.QueryOldNumbers:
+		view.OldNumbers, err = c.ledger.OldNumbers(q)
 	case protocol.QueryReference:
 		view.Reference, err = c.ledger.Reference(q)
 	case protocol.QueryStatement:
