@@ -24,8 +24,8 @@ func KnowField(t *testing.T, tag Tag, since int) {
 	t.Cleanup(func() { delete(fieldsSince, tag) })
 }
 
-// Verdicts returns the ledger's codes, each at its number.
-func Verdicts() (codes []Code) {
+// NumberedCodes returns the ledger's codes, each at its number.
+func NumberedCodes() (codes []Code) {
 	for _, v := range verdicts {
 		codes = append(codes, v.code)
 	}

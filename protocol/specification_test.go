@@ -20,7 +20,7 @@ func TestTheSpecificationNamesEveryVerdictOrderKeyAndVector(t *testing.T) {
 			t.Errorf("docs/protocol.md lacks %s", text)
 		}
 	}
-	for i, code := range Verdicts()[1:] {
+	for i, code := range NumberedCodes()[1:] {
 		mentions("%d `%s`", i+1, code)
 	}
 	for _, spec := range ActionSpecs {

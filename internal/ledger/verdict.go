@@ -75,7 +75,7 @@ func (l *Ledger) verdict(id protocol.Hash, o *protocol.Order, latest moveProgres
 	switch {
 	case v.Code != protocol.OK:
 		v.Used = l.markOf(cell(name)).at.Time
-	case a.Kind == protocol.ChangeCommittee && !l.mayFollow(a.Committee):
+	case a.Kind == protocol.ChangeCommittee && a.Committee.Epoch <= l.epoch: // another handover came first
 		v.Code = protocol.BadCommittee
 	case l.isSuperseded(o, Signer{}):
 		v.Code = protocol.Superseded
