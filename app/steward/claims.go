@@ -2,6 +2,7 @@ package steward
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
@@ -10,7 +11,21 @@ import (
 
 // CheckClaim completes an action that makes a payee good, from the history. It refuses a number that has paid that
 // payee, whatever the amount: the history cannot tell the other side of a fork from a false claim.
+//
+// It passes one that has been carried out, which the ledger answers as a repeat.
 func CheckClaim(ctx context.Context, reader client.Reader, action *protocol.Action) error {
+	switch verdict, err := reader.Verdict(ctx, *action); {
+	case err != nil && !errors.Is(err, client.ErrNoVerdicts):
+		return err
+	case verdict.Code == protocol.Repeated:
+		return nil
+	case verdict.Code == protocol.NameUsed:
+		return protocol.Errorf(protocol.NameUsed, "payment %d:%d was made good to account %s on %s, with another amount, sale or payer, and a number pays a payee only once; "+
+			"for anything more, make an ordinary payment from the cooperative", action.Spend.Device, action.Spend.Seq, action.To, Date(verdict.Used))
+	}
+	if err := checkAmount(action); err != nil {
+		return err
+	}
 	view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QuerySpends, Account: action.To, Spends: []protocol.SpendID{action.Spend}})
 	if err != nil {
 		return err
@@ -32,6 +47,17 @@ func CheckClaim(ctx context.Context, reader client.Reader, action *protocol.Acti
 	action.Displaced = spend.Confirmed
 	return checkNamed(ctx, reader, action)
 }
+
+// checkAmount refuses to make good more than the payer signed for. Before version 5 of the rules, the ledger would pay it.
+func checkAmount(action *protocol.Action) error {
+	if action.Kind.MakesGood() && action.Proof != nil && action.Amount > action.Proof.Entry.Amount {
+		return protocol.Errorf(protocol.NotOwed, "the payer signed payment %d:%d for %s, so it cannot be made good with %s",
+			action.Spend.Device, action.Spend.Seq, action.Proof.Entry.Amount, action.Amount)
+	}
+	return nil
+}
+
+func (orders Orders) checkAmounts() error { return checkAmount(&orders[0].Action) } // Such an order comes alone.
 
 // checkNamed refuses an order whose line the payee's tills could not tell from one for another sale, or for wages.
 func checkNamed(ctx context.Context, reader client.Reader, action *protocol.Action) error {
@@ -63,17 +89,13 @@ func unprovedClaim(ctx context.Context, reader client.Reader, action protocol.Ac
 		" is confirmed under the same number. The payee's till then says so, and you can make an ordinary payment from the cooperative for it."}}, nil
 }
 
-// checkClaims has each steward look the spends up afresh, since the ledger takes an order's word for whom they paid.
-func (orders Orders) checkClaims(ctx context.Context, reader client.Reader) error {
-	for _, order := range orders {
-		if action := order.Action; action.Kind.MakesGood() && action.Displaced {
-			if err := CheckClaim(ctx, reader, &action); err != nil {
-				return err
-			}
-			if !action.Displaced { // It could yet be confirmed, and would then pay twice.
-				return protocol.Errorf(protocol.NotOwed, "the order says that another payment was confirmed as %d:%d, but none was; have it made again", action.Spend.Device, action.Spend.Seq)
-			}
-		}
+// checkDisplaced has each steward look the spend up afresh, since the ledger takes an order's word for whom it paid.
+func checkDisplaced(ctx context.Context, reader client.Reader, action protocol.Action) error {
+	if !action.Kind.MakesGood() || !action.Displaced {
+		return nil
+	} else if err := CheckClaim(ctx, reader, &action); err != nil || action.Displaced {
+		return err
 	}
-	return nil
+	// It could yet be confirmed, and would then pay twice.
+	return protocol.Errorf(protocol.NotOwed, "the order says that another payment was confirmed as %d:%d, but none was; have it made again", action.Spend.Device, action.Spend.Seq)
 }

@@ -21,12 +21,16 @@ type Duplicate struct {
 	Account  protocol.AccountID `json:"account,omitzero"`
 	Earlier  int                `json:"earlier,omitzero"`
 	Proposal protocol.ShortHash `json:"proposal,omitzero"`
-	// Certain says that the account has the line's old number, whatever its name.
+	// Certain says that the account has the line's old number, whatever its name. The clerk is not told which account that is.
 	Certain bool `json:"certain,omitzero"`
 }
 
+func (d Duplicate) isOpen() bool { return d.Account != protocol.Reserve || d.Certain }
+
 func (d Duplicate) sameAs() string {
 	switch {
+	case d.Certain && d.Account == protocol.Reserve:
+		return "has an account already, with the same old number"
 	case d.Certain:
 		return fmt.Sprintf("has account %s already, with the same old number", d.Account)
 	case d.Earlier > 0:
@@ -72,7 +76,7 @@ func (in Inbox) Duplicates(ctx context.Context, reader client.Reader, list Membe
 	for i := range list.Members {
 		row, key := open.find(&list.Members[i])
 		row.Line, row.Earlier, row.Proposal = list.lines[i], lines[key], waiting[key]
-		if lines[key] = cmp.Or(row.Earlier, row.Line); row.Earlier > 0 || row.Proposal != (protocol.ShortHash{}) || row.Account != 0 {
+		if lines[key] = cmp.Or(row.Earlier, row.Line); row.Earlier > 0 || row.Proposal != (protocol.ShortHash{}) || row.isOpen() {
 			found = append(found, row)
 		}
 	}
@@ -111,13 +115,12 @@ func (orders Orders) NamesakesLeft(ctx context.Context, c *client.Client, key ed
 	for _, order := range orders {
 		var found []Duplicate
 		for i := range order.Action.Openings {
-			if row, _ := open.find(&order.Action.Openings[i]); row.Account != 0 {
+			if row, _ := open.find(&order.Action.Openings[i]); row.isOpen() {
 				found = append(found, row)
 			}
 		}
 		done := false
-		// An order opens all of its accounts, or none. But a member who has moved in may have been renamed since.
-		if len(found) > 0 && (len(found) == len(order.Action.Openings) || order.Action.Kind != protocol.OpenAccounts) {
+		if len(found) > 0 {
 			done, err = wasDone(ctx, c, key, order.Action)
 			progressed()
 		}
@@ -161,7 +164,7 @@ func (r register) find(member *protocol.Opening) (row Duplicate, key string) {
 	key = protocol.NameKey(member.Name)
 	row = Duplicate{Name: member.Name, MemberNo: member.MemberNo, Account: r[[2]string{key}]}
 	for _, number := range oldNumberKeys(member.MemberNo) {
-		if same := r[[2]string{"", number}]; same != 0 && member.MemberNo != "" {
+		if same, used := r[[2]string{"", number}]; used && member.MemberNo != "" {
 			row.Account, row.Certain = same, true
 			break
 		}
@@ -179,9 +182,24 @@ func accountsLike(ctx context.Context, reader client.Reader, members []protocol.
 		err = open.readNamesakes(ctx, reader, members, progressed)
 	}
 	if protocol.CodeOf(err) == protocol.NotAllowed {
-		return open, nil // the clerk may not read accounts, and so is warned only of names that the file repeats
+		err = open.readOldNumbers(ctx, reader, members)
 	}
 	return open, err
+}
+
+// readOldNumbers is for the clerk, who may not read accounts, and so is warned only of names that the file repeats.
+func (r register) readOldNumbers(ctx context.Context, reader client.Reader, members []protocol.Opening) error {
+	var numbers []string
+	for _, member := range members {
+		if member.MemberNo != "" {
+			numbers = append(numbers, member.MemberNo)
+		}
+	}
+	inUse, err := reader.OldNumbersLike(ctx, numbers)
+	for _, number := range inUse {
+		r[[2]string{"", oldNumberKeys(number)[0]}] = protocol.Reserve
+	}
+	return err
 }
 
 func (r register) readNamesakes(ctx context.Context, reader client.Reader, members []protocol.Opening, progressed func()) error {

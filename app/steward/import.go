@@ -42,6 +42,7 @@ type Import struct {
 	// Members whose Recovery is zero get a key from Secret.
 	Members []protocol.Opening
 	Secret  Secret
+	Earlier []OpenedPart // in order; see Renewed
 	Seen    protocol.Point
 	Expires protocol.Time
 	// Invite makes those keys invitations.
@@ -69,7 +70,7 @@ func (m Import) Orders() (orders Orders) {
 		openings = slices.Clone(openings)
 		for i := range openings {
 			if openings[i].Recovery == (protocol.PublicKey{}) {
-				openings[i].Recovery = m.Secret.RecoveryKey(first+i, protocol.Reserve).Public()
+				openings[i].Recovery = m.keyOf(first+i, protocol.Reserve).Public()
 				openings[i].Invited = m.Invite
 			}
 		}
@@ -106,13 +107,13 @@ func chunks[T any](items []T, most int, size func(*T) int) iter.Seq[[]T] {
 
 // Submit has the orders carried out, and returns the accounts that they opened.
 // It goes one at a time, so that accounts are numbered as they were listed, and
-// after each tells progress how many are open.
+// after each tells progress its place.
 //
 // It passes over the parts of some books that another import has brought, and gives Reserve for their accounts.
 // Otherwise the loss of an import's folder would leave its debts in, and its credits unpaid, for ever.
-func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func(opened int, last protocol.Result), steward ...ed25519.PrivateKey) (opened []protocol.AccountID, err error) {
+func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func(place int, last protocol.Result), steward ...ed25519.PrivateKey) (opened []protocol.AccountID, err error) {
 	passed := 0
-	for _, order := range orders {
+	for place, order := range orders {
 		confirmation, err := c.SubmitOrder(ctx, order, steward...)
 		if cameOtherwise(order, protocol.CodeOf(err)) {
 			opened, passed = append(opened, make([]protocol.AccountID, len(order.Action.Openings))...), passed+1
@@ -125,7 +126,7 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 		for i := range order.Action.Openings {
 			opened = append(opened, confirmation.Result.Account+protocol.AccountID(i))
 		}
-		progress(len(opened), confirmation.Result)
+		progress(place, confirmation.Result)
 	}
 	if passed > 0 && passed == len(orders) {
 		return nil, protocol.Errorf(protocol.AlreadyImported, "another import has brought all these members and their balances, so nothing was opened")
@@ -158,7 +159,7 @@ func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, void map[int]
 		if void[row] {
 			note = "The invitation has ended. Unless the member has joined, invite the member again."
 		} else if member.Recovery == (protocol.PublicKey{}) {
-			key = prefix + m.Secret.RecoveryKey(row, account).Text()
+			key = prefix + m.keyOf(row, account).Text()
 		}
 		cells := []any{member.Name, account, member.Limit, key, member.MemberNo, member.Balance}[:width]
 		rows.Row(append(cells, note)[:len(headings)]...)

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -23,6 +24,7 @@ const (
 	Declined  State = "declined"  // by so many that too few are left to sign it
 	Expired   State = "expired"
 	Refused   State = "refused"
+	Stopped   State = "stopped" // it cannot be carried out whole, but some parts that still can have their signatures
 	Done      State = "done"
 )
 
@@ -40,35 +42,33 @@ type Proposal struct {
 	Opened    []protocol.AccountID // for each opening in turn, or Reserve if it is not open although a later one is
 
 	ids      []byte                 // of Orders, end to end
-	done     int                    // of Orders
+	done     []int                  // places in Orders
 	passed   int                    // of Orders, since another import had brought their rows
 	openings int                    // in Orders
 	repeats  int                    // of those
-	pending  Orders                 // those that have not been decided
+	lapsed   bool                   // one of Orders has expired undecided
+	pending  Orders                 // those that may yet be carried out
 	outOf    [][]protocol.PublicKey // who has withdrawn from each of those
 }
 
 // Repeated reports whether all that the proposal asks for had been done before, under the same name.
 func (p *Proposal) Repeated() bool { return p.repeats > 0 && p.repeats == len(p.Orders) }
 
-func (p *Proposal) count(success protocol.Code) {
-	if p.done++; success == protocol.Repeated {
-		p.repeats++
-	}
-}
-
-// PartDone counts the orders that have been carried out, if only some have. The ledger takes each alone.
-func (p *Proposal) PartDone() int {
+// PartsDone returns the places of the orders that have been carried out, if only some have.
+func (p *Proposal) PartsDone() []int {
 	if p.State == Done {
-		return 0
+		return nil
 	}
 	return p.done
 }
 
+// PartDone counts them.
+func (p *Proposal) PartDone() int { return len(p.PartsDone()) }
+
 // CanWithdraw reports whether key's signature counts on any of the orders that may yet be carried out.
 // A declined one may, if the stewards lower the threshold.
 func (p *Proposal) CanWithdraw(key protocol.PublicKey) bool {
-	return (p.State.Open() || p.State == Declined) && slices.ContainsFunc(p.pending, func(o *protocol.Order) bool { return o.SignedBy(key) })
+	return slices.ContainsFunc(p.pending, func(o *protocol.Order) bool { return o.SignedBy(key) })
 }
 
 // DeclinedBy names the stewards who have declined all that is undecided of it, or withdrawn from that, which is the same to the ledger.
@@ -102,6 +102,7 @@ type standing struct {
 	signatures []protocol.Endorsement
 	withdrawn  []protocol.PublicKey
 	result     *protocol.Note
+	void       protocol.Code // the refusal that it is sure to get, if it has no result
 }
 
 // ReadInbox asks the committee for the inbox. It leaves out a batch that has not all been proposed, so that nobody approves a part.
@@ -121,8 +122,10 @@ func ReadInbox(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (I
 		}
 		standings[n.ID] = s
 	}
+	if err := askVoid(ctx, c.Reader(key), standings); err != nil {
+		return Inbox{}, err
+	}
 	in, roster := Inbox{Clerk: whole.Clerk, notes: whole.Notes}, c.Roster()
-	superseded := supersededIn(roster.Ledger, whole.Notes, standings)
 	var batches []*Proposal
 	for _, n := range whole.Notes {
 		order, err := protocol.DecodeProposed(roster.Ledger, n.Order)
@@ -138,9 +141,9 @@ func ReadInbox(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (I
 			continue
 		}
 		p.ids = append(p.ids, n.ID[:]...)
-		p.add(order, standings[n.ID])
+		p.add(order, standings[n.ID], whole.Time)
 		if p.isWhole() && p.Orders.belongTogether() && in.Find(p.ID) == nil {
-			p.judge(roster, whole, superseded)
+			p.judge(roster)
 			in.Proposals = append(in.Proposals, p)
 		}
 	}
@@ -148,39 +151,44 @@ func ReadInbox(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (I
 	return in, nil
 }
 
-// supersededIn finds the orders that wait, though another that decides the same thing has been carried out since they were proposed.
-// The ledger notes that only when somebody next signs them.
-func supersededIn(id protocol.Hash, notes []protocol.Note, standings map[protocol.Hash]standing) map[protocol.Hash]bool {
-	orders, listed := map[protocol.Hash]*protocol.Order{}, map[protocol.Hash]uint64{}
-	for _, n := range notes {
-		if order, err := protocol.DecodeProposed(id, n.Order); err == nil && orders[n.ID] == nil {
-			orders[n.ID], listed[n.ID] = order, n.Number
-		}
+// askVoid has the ledger say which of the undecided orders can never be carried out. Nodes of an earlier release cannot,
+// and refuse each when it is approved.
+func askVoid(ctx context.Context, reader client.Reader, standings map[protocol.Hash]standing) error {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(standings)), func(s standing) bool { return s.result == nil }) {
+		return nil
 	}
-	superseded := map[protocol.Hash]bool{}
-	for _, n := range notes {
-		if done := orders[n.ID]; done != nil && n.Decided != 0 && n.Code == protocol.OK {
-			decided := ledger.DecidedBy(&done.Action)
-			for waits, order := range orders {
-				// An order can be listed long after it was carried out, so the date of its note proves nothing by itself.
-				later := listed[waits] < n.Number && (listed[n.ID] < listed[waits] || !order.Seen.After(done.Seen))
-				if later && standings[waits].result == nil && decided.Supersedes(&order.Action) {
-					superseded[waits] = true
-				}
-			}
-		}
+	void, err := reader.VoidOrders(ctx)
+	for id, code := range void {
+		s := standings[id]
+		s.void = code
+		standings[id] = s
 	}
-	return superseded
+	if errors.Is(err, client.ErrNoVerdicts) {
+		return nil
+	}
+	return err
+}
+
+func readProposal(ctx context.Context, c *client.Client, key ed25519.PrivateKey, id protocol.ShortHash) (*Proposal, error) {
+	in, err := ReadInbox(ctx, c, key)
+	if err == nil && in.Find(id) == nil {
+		err = protocol.Errorf(protocol.Malformed, "these orders do not make a proposal; is one of them there twice?")
+	}
+	return in.Find(id), err
 }
 
 // isWhole is protocol.BatchOf's test, without hashing each order again.
 func (p *Proposal) isWhole() bool { return p.ID == protocol.HashOf(p.ids).ShortHash() }
 
-func (p *Proposal) add(order *protocol.Order, s standing) {
+func (p *Proposal) add(order *protocol.Order, s standing, now protocol.Time) {
 	order.Signatures = s.signatures
 	order = order.Without(s.withdrawn)
 	p.Orders, p.Withdrawn = append(p.Orders, order), append(p.Withdrawn, s.withdrawn...)
 	switch {
+	case s.result == nil && s.void != protocol.OK:
+		p.Refusal = cmp.Or(p.Refusal, s.void)
+	case s.result == nil && order.Expires < now:
+		p.lapsed = true
 	case s.result == nil:
 		p.pending, p.outOf = append(p.pending, order), append(p.outOf, s.withdrawn)
 	case cameOtherwise(order, s.result.Code):
@@ -188,7 +196,7 @@ func (p *Proposal) add(order *protocol.Order, s standing) {
 	case s.result.Code.Err() != nil:
 		p.Refusal = s.result.Code
 	default:
-		p.count(s.result.Code)
+		p.count(len(p.Orders)-1, s.result.Code)
 		if len(order.Action.Openings) > 0 {
 			p.padOpened()
 		}
@@ -199,29 +207,31 @@ func (p *Proposal) add(order *protocol.Order, s standing) {
 	p.openings += len(order.Action.Openings)
 }
 
+func (p *Proposal) count(place int, success protocol.Code) {
+	if p.done = append(p.done, place); success == protocol.Repeated {
+		p.repeats++
+	}
+}
+
 // padOpened gives Reserve for each opening so far that has no account.
 func (p *Proposal) padOpened() {
 	p.Opened = append(p.Opened, make([]protocol.AccountID, p.openings-len(p.Opened))...)
 }
 
 // judge looks at every order, since a steward can sign or withdraw from only some.
-func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox, superseded map[protocol.Hash]bool) {
+func (p *Proposal) judge(roster *protocol.Roster) {
 	some := func(is func(*protocol.Order) bool) bool { return slices.ContainsFunc(p.pending, is) }
 	switch {
 	case p.passed == len(p.Orders):
 		p.State, p.Refusal = Refused, protocol.AlreadyImported
-	case p.done+p.passed == len(p.Orders):
+	case len(p.done)+p.passed == len(p.Orders):
 		p.State = Done
 		p.padOpened()
+	case (p.Refusal != protocol.OK || p.lapsed) && some(roster.Committee().Authorize):
+		p.State, p.Refusal = Stopped, cmp.Or(p.Refusal, protocol.OrderExpired)
 	case p.Refusal != protocol.OK:
 		p.State = Refused
-	case some(func(o *protocol.Order) bool { return o.Action.Committee != nil && o.Action.Committee.Epoch <= in.Epoch }):
-		p.State, p.Refusal = Refused, protocol.BadCommittee // another handover came first
-	case some(func(o *protocol.Order) bool {
-		return isOutdated(roster, o.Seen, in.Epoch) && o.Action.Committee == nil || len(superseded) > 0 && superseded[o.ID(roster.Ledger)]
-	}):
-		p.State, p.Refusal = Refused, protocol.Superseded
-	case some(func(o *protocol.Order) bool { return o.Expires < in.Time }):
+	case p.lapsed:
 		p.State = Expired
 	case !some(func(o *protocol.Order) bool { return !roster.Committee().Authorize(o) }):
 		p.State = Ready
@@ -232,15 +242,6 @@ func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox, superseded
 	default:
 		p.State = Waiting
 	}
-}
-
-// isOutdated reports whether a handover after a block, and no later than the one that began an epoch, changed the stewards or accepted a loss,
-// or the block is of an epoch that was lost.
-func isOutdated(roster *protocol.Roster, since protocol.Point, epoch uint32) bool {
-	return roster.Disowns(since) || slices.ContainsFunc(roster.HandoversSince(0), func(h protocol.Confirmation) bool {
-		return h.Outcome.Epoch < epoch && pointOf(roster, h).After(since) &&
-			(h.Result.LossAccepted || !roster.CommitteeOf(h.Outcome.Epoch).SameStewards(&h.Result.Committee.Bylaws))
-	})
 }
 
 // Own returns a proposal by key that asks the same as orders, and still has its signature, or nil.
@@ -269,6 +270,7 @@ func (in Inbox) hasRoom(ledger protocol.Hash, key protocol.PublicKey, batch prot
 
 // Propose puts orders in the inbox with the signatures that they have, in the name of the first of the keys that is a steward's.
 // If the inbox then has enough signatures, it submits them. It returns the proposal as it stands, and can be repeated if it is cut off.
+// If the ledger refuses a part, it returns the proposal with the error, and the keys' signatures no longer count on the rest.
 func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25519.PrivateKey) (*Proposal, error) {
 	i := slices.IndexFunc(keys, func(key ed25519.PrivateKey) bool { return c.Roster().Committee().IsSteward(protocol.PublicKeyOf(key)) })
 	if i < 0 {
@@ -276,18 +278,22 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 	}
 	key, ledger := keys[i], c.Roster().Ledger
 	id, action := protocol.BatchOf(ledger, orders), protocol.Action{Kind: protocol.Propose, Key: protocol.PublicKeyOf(key)}
-	if err := cmp.Or(orders.checkRefs(), orders.checkBooks()); err != nil {
+	if err := cmp.Or(orders.checkRefs(), orders.checkBooks(), orders.checkAmounts()); err != nil {
 		return nil, err
 	}
 	if err := orders.checkSeen(ctx, c); err != nil {
 		return nil, err
 	}
-	if err := orders.checkClaims(ctx, c.Reader(key)); err != nil {
-		return nil, err
+	for _, order := range orders {
+		if err := cmp.Or(checkDisplaced(ctx, c.Reader(key), order.Action), CheckSettled(ctx, c.Reader(key), order.Action)); err != nil {
+			return nil, err
+		}
 	}
 	in, err := ReadInbox(ctx, c, key)
 	if err != nil {
 		return nil, err
+	} else if p := in.Find(id); p != nil && p.Refusal != protocol.OK {
+		return p.abandon(ctx, c, keys)
 	} else if in.hasRoom(ledger, action.Key, id, orders) {
 		action.Batch = id // even to approve, or the proposer alone would decide how long the record stays
 	} else if in.Find(id) == nil {
@@ -299,29 +305,36 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 			return nil, err
 		}
 	}
-	if in, err = ReadInbox(ctx, c, key); err != nil {
+	p, err := readProposal(ctx, c, key, id)
+	if err == nil && p.State == Ready {
+		p, err = p.carryOut(ctx, c, key)
+	}
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	p := in.Find(id)
-	if p == nil {
-		return nil, protocol.Errorf(protocol.Malformed, "these orders do not make a proposal; is one of them there twice?")
-	}
-	if p.State == Ready {
-		p.done, p.repeats = 0, 0
-		p.Opened, err = p.Orders.Submit(ctx, c, func(_ int, result protocol.Result) { p.count(result.Code) }, key)
-		p.State = Done
-	}
-	if err == nil {
-		err = p.Refusal.Err()
-	}
-	if err != nil && p.done > 0 {
-		return nil, fmt.Errorf("part of it has been carried out, %d of its %d orders: %w", p.done, len(p.Orders), err)
-	} else if err != nil {
-		return nil, err
-	} else if p.State == Done {
+	case p.Refusal != protocol.OK:
+		return p.abandon(ctx, c, keys)
+	case p.State == Done:
 		err = Mover{c, key}.AwaitEffect(ctx, orders[0].Action)
 	}
 	return p, err
+}
+
+// carryOut submits a proposal that is ready. If the ledger refuses one of several parts, it returns the proposal as it then stands.
+func (p *Proposal) carryOut(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (_ *Proposal, err error) {
+	before := p.done
+	p.done, p.repeats = nil, 0
+	if p.Opened, err = p.Orders.Submit(ctx, c, func(place int, result protocol.Result) { p.count(place, result.Code) }, key); err == nil {
+		p.State, p.pending = Done, nil
+		return p, nil
+	} else if len(p.Orders) == 1 {
+		return nil, err
+	} else if now, unread := readProposal(ctx, c, key, p.ID); unread == nil && now.Refusal != protocol.OK {
+		return now, nil
+	}
+	done := slices.Concat(before, p.done)
+	slices.Sort(done)
+	return nil, fmt.Errorf("the other parts may yet be carried out: %w", p.Orders.stoppedAt(slices.Compact(done), err))
 }
 
 // CheckClerk refuses orders that the clerk could not finish. An earlier try may have carried out the first of them.

@@ -23,7 +23,7 @@ func (m Import) VoidInvitations(ctx context.Context, c *client.Client, key ed255
 		// One order's invitations end together, so the first that has not been accepted speaks for all.
 		ended := false
 		for _, row := range rows {
-			state, err := invitationState(ctx, c, key, m.Secret.RecoveryKey(row, opened[row]))
+			state, err := invitationState(ctx, c, key, m.keyOf(row, opened[row]))
 			if progressed(); err != nil {
 				return nil, err
 			} else if ended = state.isVoid() && state != replaced; state == stillOpen || state == lapsed {
@@ -58,7 +58,7 @@ func (m Import) markReplaced(ctx context.Context, reader client.Reader, opened [
 			return err
 		}
 		for _, account := range view.Accounts.Accounts {
-			if row, found := rowOf[account.Account]; found && isReplaced(&account, m.Secret.RecoveryKey(row, account.Account)) {
+			if row, found := rowOf[account.Account]; found && isReplaced(&account, m.keyOf(row, account.Account)) {
 				void[row] = true
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -153,6 +154,21 @@ func (m Mover) refuseUnfinished(ctx context.Context) error {
 	} else if awaited > 0 {
 		return protocol.Errorf(protocol.AlreadyImported, "an import of balances is not finished; finish it with the file and the reference that it began with, "+
 			"or undo it in the console or with `tallyline account undo-import`")
+	}
+	return err
+}
+
+// CheckSettled refuses to write off or reinstate an account whose import may yet be undone. Before version 5 of the rules,
+// the undoing would give the same debt back again, and would not void the order that reopens the account.
+func CheckSettled(ctx context.Context, reader client.Reader, action protocol.Action) error {
+	if action.Kind != protocol.WriteOff && action.Kind != protocol.Reinstate || reader.Rules() >= 5 {
+		return nil
+	}
+	verdict, err := reader.Verdict(ctx, action)
+	if errors.Is(err, client.ErrNoVerdicts) {
+		return nil
+	} else if err == nil && verdict.Unsettled && verdict.Code == protocol.OK && reader.Rules() < 5 {
+		err = protocol.Errorf(protocol.NotAllowed, "account %s belongs to an import that is not finished; finish or undo that first", action.Account)
 	}
 	return err
 }

@@ -69,17 +69,19 @@ func TestFurtherBooksAreComparedWithEachEarlierList(t *testing.T) {
 	carryOut(ordersOf(parse(town(2, 500)), "town"))
 
 	for how, test := range map[string]struct{ rows, shared string }{
-		"sorted":          {"Flo;-30|Ada;11|Ben;12|Cy;13|Di;14|Ed;-20", "names and balances"},
-		"a part":          {"Ada;11|Ben;12|Ed;-23", "names and balances"},
-		"among others":    {town(3, 50) + "|" + first, "names and balances"},
-		"later books":     {town(2, 499), "names and balances"},
-		"a month on":      {"Ada;1|Ben;2|Cy;3|Di;0|Ed;-9|Flo;-1|Gus;4", "names"},
-		"with titles":     {"Ms " + strings.ReplaceAll(first, "|", "|Mr "), "balances"},
-		"a few namesakes": {"Ada;11|Ben;5|Gus;-16", ""},
-		"other signs":     {"Gus;-11|Hal;-12|Ivy;13|Jo;14|Kit;20|Lu;-24", ""},
-		"another town":    {town(3, 500), ""},
-		"a village":       {town(4, 3), ""},
-		"what was undone": {town(1, 500), ""},
+		"sorted":               {"Flo;-30|Ada;11|Ben;12|Cy;13|Di;14|Ed;-20", "names and balances"},
+		"a part":               {"Ada;11|Ben;12|Ed;-23", "names and balances"},
+		"among others":         {town(3, 50) + "|" + first, "names and balances"},
+		"later books":          {town(2, 499), "names and balances"},
+		"a month on":           {"Ada;1|Ben;2|Cy;3|Di;0|Ed;-9|Flo;-1|Gus;4", "names"},
+		"with titles":          {"Ms " + strings.ReplaceAll(first, "|", "|Mr "), "balances"},
+		"after a fee":          {"Ms Ada;10|Mr Ben;11|Mr Cy;12|Ms Di;13|Mr Ed;-21|Ms Flo;-31|Old books;6", "balances, but for one amount,"},
+		"others, as far apart": {"Gus;10|Hal;11|Ivy;12|Jo;13|Kit;-21|Lu;-31|Old books;6", ""},
+		"a few namesakes":      {"Ada;11|Ben;5|Gus;-16", ""},
+		"other signs":          {"Gus;-11|Hal;-12|Ivy;13|Jo;14|Kit;20|Lu;-24", ""},
+		"another town":         {town(3, 500), ""},
+		"a village":            {town(4, 3), ""},
+		"what was undone":      {town(1, 500), ""},
 	} {
 		list := parse(test.rows)
 		_, err := mover.Check(ctx, list, "new", func() {})

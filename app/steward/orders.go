@@ -94,7 +94,10 @@ func (orders Orders) Afresh(c *client.Client) (fresh Orders) {
 
 // Outdated reports whether a handover has voided the orders since they were drafted.
 func (orders Orders) Outdated(roster *protocol.Roster) bool {
-	return isOutdated(roster, orders.Seen(), roster.Epoch())
+	since := orders.Seen()
+	return roster.Disowns(since) || slices.ContainsFunc(roster.HandoversSince(0), func(h protocol.Confirmation) bool {
+		return pointOf(roster, h).After(since) && (h.Result.LossAccepted || !roster.CommitteeOf(h.Outcome.Epoch).SameStewards(&h.Result.Committee.Bylaws))
+	})
 }
 
 // Name gives an action that moves money the reference under which it happens once, if its steward gave none.
@@ -206,7 +209,7 @@ func (orders Orders) Check(ledger protocol.Hash) error {
 			return err
 		}
 	}
-	return cmp.Or(orders.checkRefs(), orders.checkBooks())
+	return cmp.Or(orders.checkRefs(), orders.checkBooks(), orders.checkAmounts())
 }
 
 // Sign adds the signatures of keys to every order.

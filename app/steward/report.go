@@ -126,7 +126,7 @@ func Find(ctx context.Context, reader client.Reader, q protocol.Query) iter.Seq2
 		return union(reader.Accounts(ctx, q), reader.Accounts(ctx, joined))
 	}
 	return func(yield func(protocol.AccountView, error) bool) {
-		if account, err := reader.Account(ctx, id); err == nil && !yield(*account, nil) {
+		if account, err := accountIf(ctx, reader, id, q.Only); account != nil && !yield(*account, nil) {
 			return
 		} else if err != nil && protocol.CodeOf(err) != protocol.UnknownAccount {
 			yield(protocol.AccountView{}, err)
@@ -138,6 +138,18 @@ func Find(ctx context.Context, reader client.Reader, q protocol.Query) iter.Seq2
 			}
 		}
 	}
+}
+
+// accountIf returns an account if it passes a filter, and otherwise nil.
+func accountIf(ctx context.Context, reader client.Reader, id protocol.AccountID, only protocol.Filter) (*protocol.AccountView, error) {
+	if only == "" {
+		return reader.Account(ctx, id)
+	}
+	view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryAccounts, Account: id, Only: only, Limit: 1})
+	if err != nil || len(view.Accounts.Accounts) == 0 || view.Accounts.Accounts[0].Account != id {
+		return nil, err
+	}
+	return &view.Accounts.Accounts[0], nil
 }
 
 func isSeparator(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }

@@ -1,9 +1,11 @@
 package steward
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -90,7 +92,35 @@ func sameMembers(list []holding, books map[protocol.AccountID]holding) (same map
 	if same, of := pairUp(list, books, true, func(h holding) protocol.Amount { return h.balance }); len(same) >= 5 && 4*len(same) >= 3*of {
 		return same, "balances"
 	}
+	if same, of := pairUpBeforeFee(list, books); len(same) >= 5 && 4*len(same) >= 3*of {
+		return same, "balances, but for one amount,"
+	}
 	return nil, ""
+}
+
+// pairUpBeforeFee pairs rare balances that all differ by one amount, as a flat fee leaves them, if their names share a word.
+func pairUpBeforeFee(list []holding, books map[protocol.AccountID]holding) (pairs map[int]protocol.AccountID, of int) {
+	byBalance := func(a, b holding) int { return cmp.Compare(a.balance, b.balance) }
+	now, then := slices.SortedFunc(slices.Values(list), byBalance), slices.SortedFunc(maps.Values(books), byBalance)
+	var fee protocol.Amount
+	votes := map[protocol.Amount]int{}
+	for i := range min(len(now), len(then)) { // from both ends, since a row that only one list has shifts the ranks beyond it
+		for _, gap := range []protocol.Amount{then[i].balance - now[i].balance, then[len(then)-1-i].balance - now[len(now)-1-i].balance} {
+			if votes[gap]++; votes[gap] > votes[fee] {
+				fee = gap
+			}
+		}
+	}
+	before := slices.Clone(list)
+	for i := range before {
+		before[i].balance += fee
+	}
+	pairs, of = pairUp(before, books, true, func(h holding) protocol.Amount { return h.balance })
+	maps.DeleteFunc(pairs, func(i int, account protocol.AccountID) bool {
+		words := strings.Fields(books[account].name)
+		return !slices.ContainsFunc(strings.Fields(list[i].name), func(word string) bool { return slices.Contains(words, word) })
+	})
+	return pairs, of
 }
 
 // pairUp gives each holding of a list an account of its own with the same key, if one is left. With onlyRare, it passes

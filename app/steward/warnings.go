@@ -2,6 +2,7 @@ package steward
 
 import (
 	"context"
+	"errors"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
@@ -67,16 +68,16 @@ func nothingToUndo(ctx context.Context, reader client.Reader) ([]protocol.Senten
 }
 
 func usedReference(ctx context.Context, reader client.Reader, action protocol.Action) ([]protocol.Sentence, error) {
-	name, terms, _ := action.Identity()
-	view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryReference, Cursor: name[:]})
+	verdict, err := reader.Verdict(ctx, action)
+	warning := protocol.Sentence{"This order will move no money: the same was done on ", Date(verdict.Used), "."}
 	switch {
-	case protocol.CodeOf(err) == protocol.NewerVersion:
+	case errors.Is(err, client.ErrNoVerdicts):
 		return []protocol.Sentence{{"The nodes are too old to say whether this reference has been used. If it has, this order will move no money."}}, nil
-	case err != nil || view.Reference == nil || *view.Reference == protocol.Reference{}:
+	case verdict.Code == protocol.OK:
 		return nil, err
-	}
-	warning := protocol.Sentence{"This order will move no money: the same was done on ", Date(view.Reference.Time), "."}
-	if view.Reference.Terms != terms {
+	case verdict.Code == protocol.NameUsed && action.Kind == protocol.ChargeDues:
+		warning[0] = "This order will be refused: its reference was used for another amount, or for the month before, on "
+	case verdict.Code == protocol.NameUsed:
 		warning[0] = "This order will be refused: its reference was used for another amount on "
 	}
 	if action.Ref != "" {

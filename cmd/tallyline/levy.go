@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -94,43 +93,37 @@ func (s *session) setAndCharge(levy protocol.Levy, ref string) (cli.Result, erro
 	if err := steward.Name(&charge, now); err != nil {
 		return nil, err
 	}
-	used, err := s.wasCharged(charge, now)
-	if err == nil && !used {
-		_, err = s.give(rates)
+	verdict, err := s.reader().Verdict(s.ctx, charge)
+	if s.progressed(); err != nil {
+		return nil, fmt.Errorf("nothing was changed; `levy set` and `levy charge` do the same in two steps: %w", err)
+	} else if verdict.Code == protocol.NameUsed {
+		return nil, explainCharge(verdict.Code.Err())
+	} else if verdict.Code == protocol.Repeated {
+		return s.repeatOf(levy)
 	}
-	var result protocol.Result
-	if err == nil {
-		s.progressed()
-		if result, err = s.give(charge); err != nil && !used {
-			return nil, fmt.Errorf("the rates are set, but as for the charge under --ref %q: %w", charge.Ref, explainCharge(err))
-		}
+	if _, err = s.give(rates); err != nil {
+		return nil, err
 	}
-	if err == nil && used && result.Code == protocol.OK { // Last month's charge has only just ceased to count.
-		_, err = s.give(rates)
-	}
+	s.progressed()
+	result, err := s.give(charge)
 	if err != nil {
-		return nil, explainCharge(err)
+		return nil, fmt.Errorf("the rates are set, but as for the charge under --ref %q: %w", charge.Ref, explainCharge(err))
 	}
-	d := done{Action: protocol.SetLevy, Repeated: result.Code == protocol.Repeated, text: fmt.Sprintf("Done: %s, and %s.", rates.Describe(), charge.Describe())}
-	if d.Repeated {
-		d.text = "This charged nothing and changed no rate. `tallyline overview` shows the dues in force, and `levy set` without --now changes them."
+	d := done{Action: protocol.SetLevy, text: fmt.Sprintf("Done: %s, and %s.", rates.Describe(), charge.Describe())}
+	if result.Code == protocol.Repeated {
+		d.Repeated, d.text = true, fmt.Sprintf("Done: %s. Another order had just made the charge.", rates.Describe())
 	}
 	return d, nil
 }
 
-// wasCharged reports whether a charge's reference is used, or is a month that comes too soon after a charge for the one before.
-func (s *session) wasCharged(charge protocol.Action, now time.Time) (bool, error) {
-	usedSince := func(since time.Time) (bool, error) {
-		name, _, _ := charge.Identity()
-		view, err := s.reader().Read(s.ctx, protocol.Query{Kind: protocol.QueryReference, Cursor: name[:]})
-		s.progressed()
-		return err == nil && view.Reference != nil && *view.Reference != protocol.Reference{} && view.Reference.Time.Std().After(since), err
+// repeatOf answers `levy set --now` once its charge has been made. It is a repeat only if its rates are in force too.
+func (s *session) repeatOf(levy protocol.Levy) (cli.Result, error) {
+	totals, err := s.reader().Overview(s.ctx)
+	if err != nil {
+		return nil, err
+	} else if totals.Levy != levy {
+		return nil, cli.Errorf(protocol.NameUsed, "that charge has been made already, and other rates are in force, so this changed nothing; "+
+			"`levy set` without --now changes only the rates, and a new --ref charges once more")
 	}
-	used, err := usedSince(time.Time{})
-	month, notMonth := time.Parse(protocol.MonthName, charge.Ref)
-	if used || err != nil || notMonth != nil {
-		return used, err
-	}
-	charge.Ref = month.AddDate(0, -1, 0).Format(protocol.MonthName)
-	return usedSince(now.Add(-steward.DraftLife))
+	return done{Action: protocol.SetLevy, Repeated: true, text: "This charged nothing and changed no rate: those dues are in force already."}, nil
 }

@@ -110,6 +110,13 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 	repeated := resumed && s.wasPutToUse(path, file.orders[0].Action)
 	result, err := s.sendKept(file, resumed)
 	switch d, isDone := result.(done); {
+	case errors.Is(err, errKeySeen):
+		fmt.Fprintf(os.Stderr, "The key in %s never came into use, and somebody who could have seen it has left office, or a loss was accepted. "+
+			"So the file gets a new key: give the member that one.\n", path)
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+		return s.orderNewKey(path, action)
 	case err != nil:
 		return nil, s.keyFailed(path, resumed, err)
 	case isDone:
@@ -144,7 +151,7 @@ func (s *session) keepNewKey(path string, action keyAction) (file *orderFile, re
 	return s.keepKey(path, action(key.Public()), func() error { return keyfile.WriteRecovery(path, key) })
 }
 
-// keepKey has a key written to path, and its unsigned order beside it. If both are there, and the order is for just what
+// keepKey has a key written to path, and its order beside it. If both are there, and the order is for just what
 // is asked now, it returns that. Without its order a key is never put to use, since it may be one that was stolen.
 func (s *session) keepKey(path string, action protocol.Action, write func() error) (file *orderFile, resumed bool, err error) {
 	if _, err := os.Lstat(path); err == nil {
@@ -162,7 +169,7 @@ func (s *session) keepKey(path string, action protocol.Action, write func() erro
 		return nil, false, err
 	}
 	file = &orderFile{path + keptOrderSuffix, s.Roster(), orders}
-	if err := file.save(); err != nil {
+	if err := s.saveKept(file); err != nil {
 		return nil, false, err
 	}
 	if err := write(); protocol.CodeOf(err) == "file_exists" {
@@ -175,8 +182,43 @@ func (s *session) keepKey(path string, action protocol.Action, write func() erro
 
 const keptOrderSuffix = ".order"
 
+// saveKept saves a new key's order with no signature, or with the clerk's, which records that the clerk has seen the key.
+func (s *session) saveKept(file *orderFile) error {
+	if s.clerk != nil {
+		file.orders.Sign(s.Roster().Ledger, s.keys[0])
+	}
+	return file.save()
+}
+
+// errKeySeen says that a new key has not come into use, and must not.
+var errKeySeen = errors.New("somebody who could have seen the key has left office")
+
+// checkCustody returns errKeySeen if that is so of a kept order's key. The order must be void, or else the clerk's.
+func (s *session) checkCustody(order *protocol.Order) error {
+	if len(s.flags.stewards) == 0 { // It is the member's own.
+		return nil
+	}
+	in, err := s.inbox() // which also learns of every handover
+	custody := steward.Custody{Since: order.Seen}
+	if len(order.Signatures) > 0 {
+		custody.Clerk = order.Signatures[0].Key
+	}
+	if err != nil || !custody.Broken(s.Roster(), in.Clerk) {
+		return err
+	} else if done, err := (steward.Orders{order}).IsAllIn(s.ctx, s.Client, s.keys[0], s.progressed); done || err != nil {
+		return err
+	}
+	return errKeySeen
+}
+
 // sendKept signs a new key's order, and submits or proposes it. One that is superseded never put the key to use, so it is drafted again.
+// It returns errKeySeen if that takes a new key.
 func (s *session) sendKept(file *orderFile, resumed bool) (result cli.Result, err error) {
+	if resumed && len(file.orders[0].Signatures) > 0 { // The clerk's leaving voids the order only for a clerk.
+		if err := s.checkCustody(file.orders[0]); err != nil {
+			return nil, err
+		}
+	}
 	for drafts, basis := 1, s.Basis(); ; drafts++ {
 		orders := steward.Orders{file.orders[0].Unsigned()}
 		action := orders[0].Action
@@ -197,8 +239,12 @@ func (s *session) sendKept(file *orderFile, resumed bool) (result cli.Result, er
 		if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts || !s.MayDraftAgain(s.ctx, basis, action) {
 			return result, err
 		}
-		file.orders = file.orders.Afresh(s.Client)
-		if err := file.save(); err != nil {
+		fresh := file.orders.Afresh(s.Client) // first, so that the check covers every block up to the one that it names
+		if err := s.checkCustody(file.orders[0]); err != nil {
+			return nil, err
+		}
+		file.orders = fresh
+		if err := s.saveKept(file); err != nil {
 			return nil, err
 		}
 	}

@@ -19,8 +19,9 @@ type Paper struct {
 	Expires  protocol.Time     `json:"expires"`
 	State    steward.State     `json:"state"`
 	Refusal  string            `json:"refusal,omitempty"`
-	By       string            `json:"by,omitempty"` // who proposed it
-	PartDone int               `json:"partDone"`     // how many of the Actions have been carried out, if only some have
+	By       string            `json:"by,omitempty"`    // who proposed it
+	PartDone int               `json:"partDone"`        // how many of the Actions have been carried out, if only some have
+	Stands   string            `json:"stands,omitzero"` // what those cover
 
 	SignedBy      []string         `json:"signedBy"`
 	SignedByMe    bool             `json:"signedByMe"`
@@ -67,7 +68,7 @@ func (s Steward) view(p entry) Paper {
 	view := Paper{
 		Ref: Ref{p.ID}, Expires: p.Orders.Expires(), State: p.State, By: steward.NameOf(s.client.Roster(), p.By), Opened: p.Opened,
 		SignedByMe: p.Orders.SignedBy(me), WithdrawnByMe: slices.Contains(p.Withdrawn, me), Unsent: p.unsent, Kept: p.own != nil,
-		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated, DoneBefore: p.Repeated() || p.own != nil && p.own.DoneBefore,
+		PartDone: p.PartDone(), Stands: p.Orders.Parts(p.PartsDone()), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated, DoneBefore: p.Repeated() || p.own != nil && p.own.DoneBefore,
 	}
 	view.Drafted = view.Expires.Add(-protocol.DraftLife)
 	if view.Repeated && p.own.Source != (protocol.Hash{}) {

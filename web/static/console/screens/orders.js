@@ -93,7 +93,7 @@ async function body(id, signal) {
     h("p.small.soft", {}, origin(paper)),
     describe({ says: warnings }, names).map((warning) => notice("warn", warning)),
     unchecked && !session.clerk && (isOpen(paper) || paper.state === "draft") && notice("warn", words.unchecked),
-    paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
+    paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length, paper.stands)),
     namesakes && notice("warn", words.namesakes(namesakes.length, namesakes.slice(0, 5).map(({ name, account }) => `${name} (${account})`).join("; "))),
     paper.state === "doubted" ? notice("bad", words.doubted) : paper.lost && paper.state !== "done" && !session.clerk && notice("bad", words.lost),
     paper.numbersAsOf > 0 && (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && notice("warn", words.numbersAsOf(moment(paper.numbersAsOf))),
@@ -101,6 +101,7 @@ async function body(id, signal) {
     paper.repeated && notice("info", words.repeated),
     paper.chosenAgain && notice("warn", words.chosenAgain),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
+    paper.state === "stopped" && notice("warn", words.stopped),
     (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper, namesakes)],
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
   );
