@@ -26,6 +26,12 @@ type Pledge struct {
 
 	Withdraw bool // it takes back the pledge that has the same fields
 
+	// NextRequest, unless it is 0, is the number that the device's next request for a refill will have. A sync with a lower one
+	// was signed before the pledge, and so says nothing of it. It takes version 5, and the two amounts go only with it.
+	NextRequest uint64
+	// Due is what the device takes to be unpaid, or 0 if it cannot tell. Amount is the part of that which it is about to pay.
+	Due, Amount Amount
+
 	Signature Signature
 }
 
@@ -54,7 +60,21 @@ func (p *Pledge) walkSigned(c *codec.Codec) {
 	codec.Number(c, &p.After)
 	codec.Number(c, &p.Height)
 	codec.Number(c, &p.Time)
-	c.Flag(&p.Withdraw)
+	numbered := p.NextRequest > 0
+	if walkFlags(c, &p.Withdraw, &numbered); numbered {
+		codec.Number(c, &p.NextRequest)
+		c.Require(p.NextRequest > 0, "a flag is set for nothing")
+		walkAmount(c, &p.Due)
+		walkAmount(c, &p.Amount)
+	}
+}
+
+// rules returns the first version of the rules that has all of the pledge's fields.
+func (p *Pledge) rules() int {
+	if p.NextRequest > 0 {
+		return 5
+	}
+	return 4
 }
 
 func (p *Pledge) walk(c *codec.Codec) {

@@ -23,6 +23,16 @@ func (l *Ledger) renewable(d *device) bool {
 	return d.owed.at(l.now) > d.escrow || a.advanced == 0 && d.escrow <= l.capLeft(d) && a.escrow <= l.balance(d.account)+a.setLimit
 }
 
+// mostRenewed is the largest grant that the ledger renews for a device: what its cap allows, and from version 5 what is left of
+// its escrow once the account is back within its limit. The other devices' escrow counts in full, since they may have spent it.
+func (l *Ledger) mostRenewed(d *device) protocol.Amount {
+	if l.Rules() < 5 {
+		return l.capLeft(d)
+	}
+	a := l.accounts.at(d.account)
+	return min(l.capLeft(d), max(0, l.balance(d.account)+a.setLimit-(a.escrow-d.escrow)))
+}
+
 // renew starts a grant's lifetime again, under the present periods. It never brings a deadline nearer.
 func (l *Ledger) renew(d *device) {
 	before := deadlines{l.expires(d), l.claimable(d)}

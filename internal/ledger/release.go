@@ -52,13 +52,24 @@ func (s *state) coverable(d *device) protocol.Amount {
 
 // releases reports whether a sync's Release would change anything, once its segment is confirmed.
 func (d *device) releases(s *protocol.Sync) bool {
-	r := s.Request.Release
-	return r.Through > 0 && r.Through >= d.granted && s.Segment.Last() == d.tip &&
+	r, known := d.releaseAtTip(s)
+	return known && r.Through > 0 && r.Through >= d.granted &&
 		(r.Keep < d.escrow || !d.lost && (r.Through > d.request || r.Keep == 0 && !r.Stays && !d.resting))
 }
 
-func (l *Ledger) release(id protocol.DeviceID, r protocol.Release) {
+// releaseAtTip returns a sync's Release with its Keep counted from the device's tip, if the ledger can tell that.
+func (d *device) releaseAtTip(s *protocol.Sync) (r protocol.Release, known bool) {
+	if r = s.Request.Release; !d.isOvertaken(s.Request, s.Segment.Last()) {
+		return r, s.Segment.Last() == d.tip
+	}
+	r.Keep -= protocol.Amount((d.used - s.Request.Used) & maxMeter)
+	r.Stays = true // It has paid since.
+	return r, r.Keep >= 0
+}
+
+func (l *Ledger) release(id protocol.DeviceID, s *protocol.Sync) {
 	d := l.editDevice(id)
+	r, _ := d.releaseAtTip(s)
 	d.request, d.resting = max(d.request, r.Through), r.Keep == 0 && !r.Stays // so a request still on its way wins nothing
 	if freed := d.escrow - r.Keep; freed > 0 {
 		if d.released = d.payable(); r.Copy {
