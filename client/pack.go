@@ -162,8 +162,11 @@ func (k *packer) addDoubts(receipts []*receipt) error {
 	if err != nil {
 		return err
 	}
-	more := naming(doubted)
-	named.Kind, named.Spends, named.ShortHashes = protocol.QuerySpends, append(named.Spends, more.Spends...), append(named.ShortHashes, more.ShortHashes...)
+	withheld, mustShow := k.withheld(receipts)
+	if named.Kind = protocol.QuerySpends; !mustShow {
+		more := naming(doubted)
+		named.Spends, named.ShortHashes = append(named.Spends, more.Spends...), append(named.ShortHashes, more.ShortHashes...)
+	}
 	if len(named.Spends) > 0 {
 		k.addQuestion(named, 200+2*replyLineBytes*len(named.Spends))
 	}
@@ -179,9 +182,10 @@ func (k *packer) addDoubts(receipts []*receipt) error {
 			k.Room += len(commands) * (2*k.votes + 200)
 		}
 	}
-	shown, err := k.showing(pursued)
-	if shown.Kind = protocol.QuerySpends; len(pursued) > 0 {
-		k.addQuestion(shown, 2*replyLineBytes*len(pursued))
+	withheld = slices.DeleteFunc(withheld, func(m *receipt) bool { return slices.Contains(pursued, m) })
+	shown, err := k.showing(slices.Concat(pursued, draw(withheld, protocol.MaxShown-len(pursued))))
+	if shown.Kind = protocol.QuerySpends; len(shown.Spends) > 0 {
+		k.addQuestion(shown, 2*replyLineBytes*len(shown.Spends))
 	}
 	return err
 }

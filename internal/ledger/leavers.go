@@ -68,6 +68,8 @@ func (l *Ledger) writeOff(a allowedAction) protocol.Result {
 	switch {
 	case !leaver.closed:
 		return protocol.Result{Code: protocol.NotClosed}
+	case l.Rules() >= 5 && l.isUnsettled(a.Account): // Undoing its move would return the same debt again.
+		return protocol.Result{Code: protocol.AlreadyImported}
 	case a.Amount > max(0, leaver.advanced-l.balance(a.Account)):
 		return protocol.Result{Code: protocol.NotOwed}
 	case a.Amount > l.funds():
@@ -106,6 +108,12 @@ func (l *Ledger) indexClaim(c metClaim) {
 	l.madeGood[c.Device][c.claim] = c
 }
 
+// isMet reports whether an action would make good a claim that has been made good, on whatever terms.
+func (l *Ledger) isMet(a *protocol.Action) bool {
+	_, met := l.madeGood[a.Spend.Device][claim{a.Spend, a.To}]
+	return met && a.Kind.MakesGood()
+}
+
 // makeGood has the cooperative, or the device's own account, pay a payee for a spend of a barred device, or one that waits.
 // Its own account can also pay for any spend of a lost device, since that may lie behind a gap for ever.
 //
@@ -120,7 +128,6 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.UnknownDevice}
 	}
 	d, c := l.devices.at(a.Spend.Device), claim{a.Spend, a.To}
-	_, met := l.madeGood[c.Device][c]
 	unknown := c.Seq > l.lastKnown(d) && (!d.lost || from == protocol.Reserve)
 	proved := l.Rules() >= 4 && a.Proof != nil
 	switch passed := c.Seq <= d.tip; {
@@ -128,11 +135,13 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.UnknownAccount}
 	case passed && !a.Displaced:
 		return protocol.Result{Code: protocol.AlreadyConfirmed}
-	case met, a.To == d.account, c.Seq == 0, d.barredAt == 0 && (passed || unknown):
+	case l.isMet(a.Action), a.To == d.account, c.Seq == 0, d.barredAt == 0 && (passed || unknown):
 		return protocol.Result{Code: protocol.NotOwed}
 	case l.Rules() >= 3 && a.Sale.Audience() == protocol.Unsaid && l.hasStaffTill(a.To): // which must hear of a sale, and must not hear of wages
 		return protocol.Result{Code: protocol.NotOwed}
 	case proved && !a.Proves(l.id, d.key):
+		return protocol.Result{Code: protocol.NotOwed}
+	case l.Rules() >= 5 && proved && a.Amount > a.Proof.Entry.Amount: // recoup could never return the rest
 		return protocol.Result{Code: protocol.NotOwed}
 	case l.Rules() >= 4 && !proved && from != protocol.Reserve: // the payer's devices could not tell which bill is paid
 		return protocol.Result{Code: protocol.NotOwed}

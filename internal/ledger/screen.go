@@ -15,11 +15,11 @@ type Screen struct {
 	own     []protocol.DeviceID
 	keys    []protocol.PublicKey // of the devices whose receipts are shown
 
+	lost      bool // the asker was reported lost
 	staff     bool
-	lateTill  bool                // see isLateTill
-	askedOnly bool                // a payment is a sale only if it answers a request
-	discounts bool                // protocol.OfAPaidBill marks the refund of a sale too
-	siblings  []protocol.DeviceID // the account's other devices, if a till for staff asks
+	lateTill  bool // see isLateTill
+	askedOnly bool // a payment is a sale only if it answers a request
+	discounts bool // protocol.OfAPaidBill marks the refund of a sale too
 }
 
 // ScreenFor returns the screen for a query that MayRead has allowed.
@@ -30,11 +30,10 @@ func (l *Ledger) ScreenFor(q *protocol.Query) Screen {
 	if len(q.Spends) == 0 || q.Account >= l.accounts.len {
 		return s
 	}
+	recovery, inUse := l.keyOf(q.Account, q.Key)
+	s.lost = !s.steward && !recovery && inUse == 0
 	for id, d := range l.devicesOf(q.Account) {
-		switch {
-		case s.staff && d.key != q.Key:
-			s.siblings = append(s.siblings, id)
-		case len(q.ShortHashes) == 0 || d.key == q.Key: // A lost device may ask with hashes, and must not watch the account's others.
+		if d.key == q.Key || !s.staff && len(q.ShortHashes) == 0 { // A lost device may ask with hashes, and must not watch the account's others.
 			s.own = append(s.own, id)
 		}
 	}
@@ -53,18 +52,34 @@ func (s Screen) Apply(q *protocol.Query, view *protocol.View) {
 	if s.staff {
 		s.keepToSales(q, view)
 	}
+	limited := s.staff || s.lost
 	for i := range view.Spends {
-		switch v := &view.Spends[i]; {
+		v := &view.Spends[i]
+		shown := func() bool { return i < len(s.keys) && q.Shows(s.ledger, i, s.keys[i]) }
+		held := limited && shown()
+		if limited && !held && !s.mayAskFor(q, v) {
+			v.Line, v.Bounced = nil, false
+		}
+		switch {
 		case s.steward:
 		case v.Line != nil || v.Bounced: // the account's own spend or sale, whose fate no bar can change
 			if v.Barred != protocol.OK && !slices.Contains(s.own, v.Device) {
 				v.Barred = protocol.OK
 			}
-		case slices.Contains(s.own, v.Device), i < len(s.keys) && q.Shows(s.ledger, i, s.keys[i]):
+		case slices.Contains(s.own, v.Device), held, !limited && shown():
 		case i < len(s.keys) && q.ShowsStretch(s.ledger, i, s.keys[i]): // no more than handing it in would tell
 			v.Barred = protocol.OK
 		default:
 			*v = protocol.SpendView{SpendID: v.SpendID}
 		}
 	}
+}
+
+// mayAskFor reports whether a lost device or a till for staff may know of a spend without showing its receipt: only if it is
+// the asker's own, or the asker's statement has it. An entry's hash proves nothing, since an entry is short enough to guess.
+func (s Screen) mayAskFor(q *protocol.Query, v *protocol.SpendView) bool {
+	if s.lost {
+		return slices.Contains(s.own, v.Device)
+	}
+	return v.Line != nil && s.isAboutSale(v.Line, q.Account) && !(s.askedOnly && isRefund(v.Line))
 }
