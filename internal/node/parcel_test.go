@@ -16,7 +16,6 @@ import (
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -208,9 +207,6 @@ func TestLong_ReplayingAStallsReceiptsDoesNotKeepItsNextParcelOut(t *testing.T) 
 }
 
 func TestLong_ReplayingOldParcelsDoesNotDelayAnOvertakenOne(t *testing.T) {
-	if knownbug.Shown(t, 3754, `was refused|^node \d:`) {
-		return
-	}
 	c := startCommittee(t, 4, nil)
 	v := c.village(2, 100_000)
 	var old [][]byte

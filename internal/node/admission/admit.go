@@ -22,6 +22,9 @@ type sender struct {
 	effect ledger.Effect
 	handIn bool
 	futile bool
+	// untaken marks a sync that changes nothing, though the ledger has yet to take its request, as when a later payment has
+	// overtaken it. So replays of the syncs that the ledger has taken cannot keep it out.
+	untaken bool
 }
 
 // share names the sum that an order's weight counts towards while it is under way. The stewards' new orders have none,
@@ -215,6 +218,10 @@ func senderOf(l *ledger.Ledger, command *protocol.Verified) (sender, error) {
 	}
 	from := sender{holder: l.HolderOf(command.Device), handIn: command.HandIn != nil, effect: l.EffectOf(command)}
 	from.futile = from.effect == ledger.Changes && l.Futile(command)
+	if sync := command.Sync; sync != nil && from.idle() {
+		_, request, _ := l.Position(command.Device, command.Key)
+		from.untaken = sync.Request.Number > request
+	}
 	if order := command.Order; order != nil && from.idle() {
 		from.signer.Account = order.Action.Account
 	} else if order != nil {

@@ -283,3 +283,47 @@ func TestOnlyANewSyncShowsWhereItsDeviceIs(t *testing.T) {
 	require.Equal(t, []bool{true, true}, []bool{confirm(first), confirm(second)})
 	require.Equal(t, []bool{false, false}, []bool{confirm(first), confirm(second)}, "whoever has a copy of the archive can send these")
 }
+
+// A carrier replays the last sync of a parcel that was delivered. The device's next parcel has been overtaken by a later payment.
+func TestReplaysOfADeliveredSyncDoNotKeepOutAnOvertakenOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, coop, key := NewGate(), fixture.NewUnder(4, "Test Exchange", 4), fixture.Key("stall")
+		admitter := &Admitter{
+			Gate: gate, Pending: NewPending(metrics.New(), gate), Replica: replica.New(coop.Roster.Charter, nil, 0, nil), Verifier: coop.Verifier,
+			Clear: func(_ context.Context, v *protocol.Verified) (*protocol.Verified, error) { return v, nil },
+		}
+		now := coop.Roster.Charter.Founded
+		apply := func(raw []byte) (result protocol.Result) {
+			admitter.Replica.Look(func(l *ledger.Ledger) {
+				result = l.Apply(l.Height()+1, now, []*protocol.Verified{fixture.Must(coop.Verifier.Verify(raw))}).Results[0]
+			})
+			require.Equal(t, protocol.OK, result.Code)
+			return result
+		}
+		opened := apply(coop.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{
+			{Name: "Stall", Limit: 1000_00, Recovery: fixture.Public("paper"), Devices: []protocol.Enrolment{{Key: protocol.PublicKeyOf(key)}}},
+		}}, now+1000))
+		log := &fixture.Log{Coop: coop, Device: opened.Device, Key: key}
+		ask := func(first, number uint64) []byte {
+			return log.Sync(first, log.Last(), protocol.Request{Number: number, Demand: protocol.Demand{Need: 500_00}})
+		}
+		apply(ask(1, 1))
+		log.Add(slices.Repeat([]protocol.Entry{fixture.Spend(protocol.Reserve, 1)}, 300)...)
+		delivered := ask(1, 2)
+		apply(delivered)
+		overtaken := ask(301, 3)
+		log.Add(fixture.Spend(protocol.Reserve, 1))
+		apply(log.HandIn(300, 301))
+
+		var err error
+		for replays := 0; err == nil; replays++ {
+			require.Less(t, replays, 1000)
+			_, _, err = admitter.Admit(t.Context(), delivered, nil)
+			admitter.Pending.Expire(time.Now().Add(time.Hour), ErrNotConfirmed)
+		}
+		fixture.WantCode(t, err, protocol.Busy)
+		_, isNew, err := admitter.Admit(t.Context(), overtaken, nil)
+		require.NoError(t, err)
+		require.True(t, isNew)
+	})
+}
