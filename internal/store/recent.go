@@ -112,10 +112,10 @@ type Excerpt struct {
 	Postings []byte
 }
 
-// Excerpt returns what history.Index.Excerpt does. It does not wait for a height that the index has yet to reach.
+// Excerpt returns what history.Index.Excerpt does. It does not wait for a height that the index has yet to reach. A mirror has no index.
 func (s *Store) Excerpt(ctx context.Context, ledger protocol.Hash, height, upTo uint64, size int) (e Excerpt, err error) {
 	x := s.Index()
-	if height > x.Height() {
+	if x == nil || height > x.Height() {
 		return e, history.ErrLacking
 	}
 	if e.Outcome, err = s.HashAt(ctx, ledger, height); err == nil {

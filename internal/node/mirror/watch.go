@@ -78,6 +78,7 @@ func (w *Watcher) watch(ctx context.Context, id peer.ID, behind *lag) error {
 		cancel()
 		if err != nil {
 			w.heights.Delete(id)
+			behind.mirrorHas(0) // What it showed may have been lost since, or be of a history that the committee has given up.
 			continue
 		}
 		w.heights.Store(id, news.Height())
@@ -105,7 +106,7 @@ const maxSightings = 1024
 // A lag is when the node first had each height that the mirror still lacks, oldest first.
 type lag struct {
 	mu      sync.Mutex
-	shown   uint64 // the height that the mirror last showed
+	shown   uint64 // the height that the mirror showed when it was last asked
 	lacking []sighting
 }
 
