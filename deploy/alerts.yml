@@ -91,7 +91,7 @@ groups:
         for: 30m
         labels: {severity: warn}
         annotations:
-          summary: The certificate for browsers has not been renewed. The node's log says why.
+          summary: The certificate for browsers has not been renewed, or its files are faulty. The node's log says why.
 
       - alert: WebCertificateExpiring
         expr: tallyline_web_certificate_expiry_seconds - time() < 86400

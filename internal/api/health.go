@@ -30,6 +30,8 @@ const (
 // Health is what a node says of itself. Nothing proves it.
 type Health struct {
 	State State `json:"state"`
+	// Key tells which node has answered at an address that proves none, as a web address does not.
+	Key protocol.PublicKey `json:"key,omitzero"`
 	// Epoch is the committee's epoch, as far as this node has followed it.
 	Epoch uint32 `json:"epoch"`
 	// Build names the program that it runs, and Rules is the newest version of the rules which that supports.
@@ -99,17 +101,23 @@ func (h Health) IsWhole() bool { return h.Intact && !h.Damaged && h.Snapshot == 
 // A WebCertificate describes the one that a node shows to browsers.
 type WebCertificate struct {
 	Expires protocol.Time `json:"expires"` // 0 if it has none yet
-	// Overdue says that it is missing, or should have been renewed by now.
+	// Overdue says that it is missing, has BadFiles, or should have been renewed by now.
 	Overdue bool `json:"overdue"`
+	// BadFiles says that its files do not hold one that browsers would take. The node serves the last good one until it restarts.
+	BadFiles bool `json:"bad_files,omitzero"`
 }
 
 // Problem says what is wrong with an overdue certificate.
 func (c WebCertificate) Problem(now time.Time) string {
 	switch end := c.Expires.Std(); {
+	case c.Expires == 0 && c.BadFiles:
+		return "cannot be read from its files, so no wallet can reach the node"
 	case c.Expires == 0:
 		return "has not been issued, so no wallet can reach the node"
 	case now.After(end):
 		return "expired on " + end.Format(time.DateOnly) + ", so no wallet can reach the node"
+	case c.BadFiles:
+		return "has faulty files, so no wallet could reach the node after a restart"
 	default:
 		return "expires on " + end.Format(time.DateOnly) + ", and has not been renewed"
 	}

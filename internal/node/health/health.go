@@ -72,7 +72,7 @@ func (m *Monitor) Health() api.Health {
 	roster := m.Members.Roster()
 	applied, loaded := m.Replica.Progress()
 	health := api.Health{
-		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules, WebCertificate: m.Web.Health(),
+		State: api.CatchingUp, Key: m.Home.PublicKey(), Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules, WebCertificate: m.Web.Health(),
 		Applied: applied, Certified: m.Replica.Certified(),
 		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(), Indexing: m.Replica.Store.Reindexing(),
 		Snapshot: (*api.Snapshot)(m.Rejoiner.Transfer()), Lacking: m.Replica.Store.Lacking(), Damaged: m.Replica.Store.IsDamaged(),

@@ -2,7 +2,9 @@ package health
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ferrowmere.coop/tallyline/client/wire"
+	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -28,19 +31,23 @@ const (
 // asBrowser trusts this machine's certificate authorities, and makes a new connection for each call.
 var asBrowser = &http.Transport{DisableKeepAlives: true, MaxResponseHeaderBytes: 64 << 10}
 
-// CallWeb asks a node for its status at its web address, as a wallet does, and says why no node answered there.
+// CallWeb asks a node for its status at its web address, as a wallet does, and says why it did not answer there.
 // It returns nil for a node that has no such address.
 func CallWeb(ctx context.Context, node protocol.Node, epoch uint32) error {
 	if node.Web == "" {
 		return nil
 	}
 	reply, err := wire.Carrier(postToWeb).Status(ctx, node, epoch)
-	if reply.Health != "" { // A node that is not ready refuses, but its address works.
-		return nil
-	} else if err == nil {
-		return errors.New("what answers there is not a node")
+	var health api.Health
+	switch {
+	case json.Unmarshal([]byte(reply.Health), &health) != nil:
+		return cmp.Or(err, errors.New("what answers there is not a node"))
+	case health.State == api.Retired:
+		return errors.New("what answers there is a node that has retired")
+	case health.Key != node.Key && health.Key != protocol.PublicKey{}: // A node of an earlier release gives no key.
+		return errors.New("what answers there is another node")
 	}
-	return err
+	return nil // A node that is not ready refuses, but its address works.
 }
 
 func postToWeb(ctx context.Context, node protocol.Node, body []byte) (io.ReadCloser, error) {

@@ -38,9 +38,10 @@ type Keeper struct {
 
 	current   atomic.Pointer[tls.Certificate]
 	challenge atomic.Pointer[tls.Certificate] // the answer that the authority is about to ask for
+	badFiles  atomic.Bool                     // when they were last read
 }
 
-// Open checks a configuration, and loads the certificate that it has so far.
+// Open checks a configuration, and loads the certificate that it has so far. It may have none, since only browsers need one.
 func Open(c home.WebCertificate, dir string, host func() string, log *slog.Logger) (*Keeper, error) {
 	k := &Keeper{config: c, dir: dir, host: host, log: log}
 	switch {
@@ -52,11 +53,7 @@ func Open(c home.WebCertificate, dir string, host func() string, log *slog.Logge
 		}
 		return k, nil
 	case c.ACMEHost == "" && c.CertFile != "" && c.KeyFile != "":
-		pair, err := tls.LoadX509KeyPair(c.CertFile, c.KeyFile)
-		if err != nil {
-			return nil, protocol.Errorf("bad_config", "the web certificate: %v; give PEM files that the node's user can read", err)
-		}
-		k.current.Store(&pair)
+		_ = k.readFiles() // Run reports the fault, and goes on reading them.
 		return k, nil
 	}
 	return nil, protocol.Errorf("bad_config", "web_certificate takes either cert_file and key_file, or acme_host")
@@ -73,7 +70,7 @@ func Check(c home.WebCertificate, host string) error {
 	if err != nil {
 		return err
 	}
-	return k.faultOf(k.current.Load())
+	return k.readFiles()
 }
 
 // faultOf says why browsers would refuse a certificate from the files, or is nil.
@@ -88,12 +85,14 @@ func (k *Keeper) faultOf(c *tls.Certificate) error {
 }
 
 // readFiles serves what is in the files now, unless that would replace a good certificate with a faulty one.
-func (k *Keeper) readFiles() error {
+func (k *Keeper) readFiles() (err error) {
+	defer func() { k.badFiles.Store(err != nil) }()
 	pair, err := tls.LoadX509KeyPair(k.config.CertFile, k.config.KeyFile)
 	if err != nil {
-		return err
+		return protocol.Errorf("bad_config", "the web certificate: %v; give PEM files that the node's user can read", err)
 	}
-	if err = k.faultOf(&pair); err == nil || k.faultOf(k.current.Load()) != nil {
+	current := k.current.Load()
+	if err = k.faultOf(&pair); err == nil || current == nil || k.faultOf(current) != nil {
 		k.current.Store(&pair)
 	}
 	return err
@@ -125,12 +124,12 @@ func (k *Keeper) Health() *api.WebCertificate {
 	if k == nil {
 		return nil
 	}
-	current := k.current.Load()
+	current, bad := k.current.Load(), k.badFiles.Load()
 	if current == nil {
-		return &api.WebCertificate{Overdue: true}
+		return &api.WebCertificate{Overdue: true, BadFiles: bad}
 	}
 	left, life := lifeOf(current)
-	return &api.WebCertificate{Expires: protocol.TimeOf(current.Leaf.NotAfter), Overdue: left < min(life/4, longestWarning)}
+	return &api.WebCertificate{Expires: protocol.TimeOf(current.Leaf.NotAfter), Overdue: bad || left < min(life/4, longestWarning), BadFiles: bad}
 }
 
 func lifeOf(c *tls.Certificate) (left, whole time.Duration) {

@@ -64,7 +64,24 @@ func TestARenewalIsServedWithoutARestartAndABadOneIsNot(t *testing.T) {
 			issue(t, dir, step.serial, step.withKey)
 			time.Sleep(lookEvery + time.Second)
 			require.Equal(t, step.served, served(k))
+			require.Equal(t, !step.withKey, k.Health().Overdue)
 		}
+	})
+}
+
+func TestFaultyFilesAtTheStartAreReportedAndReadAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		issue(t, dir, 1, true)
+		k := fixture.Must(Open(issue(t, dir, 2, false), "", named, quiet))
+		require.True(t, k.Health().Overdue)
+		require.Contains(t, k.Health().Problem(time.Now()), "cannot be read")
+		go k.Run(t.Context())
+		synctest.Wait()
+		issue(t, dir, 3, true)
+		time.Sleep(lookEvery + time.Second)
+		require.EqualValues(t, 3, served(k))
+		require.False(t, k.Health().Overdue)
 	})
 }
 
@@ -111,7 +128,7 @@ func TestACertificateThatIsNotRenewedIsOverdueWeeksAhead(t *testing.T) {
 }
 
 func TestAMuddledConfigurationIsRefused(t *testing.T) {
-	for _, c := range []home.WebCertificate{{CertFile: "a"}, {CertFile: "absent", KeyFile: "absent"}, {ACMEHost: "h", KeyFile: "k"}, {ACMEDirectory: "d"}} {
+	for _, c := range []home.WebCertificate{{CertFile: "a"}, {ACMEHost: "h", KeyFile: "k"}, {ACMEDirectory: "d"}} {
 		_, err := Open(c, "", named, quiet)
 		fixture.WantCode(t, err, "bad_config")
 	}
