@@ -116,3 +116,26 @@ func underRaceDetector() bool {
 	build, _ := debug.ReadBuildInfo()
 	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
+
+// The handover then needs the moved node's clearance and its vote, before any roster has its new address.
+func TestLong_ANodeIsMovedWhileTwoOthersAreDown(t *testing.T) {
+	c := startCommittee(t, 7, nil)
+	m, nodes := c.enrol(), slices.Clone(c.Roster.Charter.Nodes)
+	c.Nodes[5].Kill()
+	c.Nodes[6].Kill()
+	port, release, err := local.ReservePorts()
+	require.NoError(t, err)
+	defer release()
+
+	moved, listen := c.Nodes[0], local.ListenAddresses(port, 0)
+	nodes[0].API, nodes[0].Peer = listen.API, listen.Peer
+	moved.Stop()
+	moved.Config.Listen = listen
+	require.NoError(t, moved.SaveConfig())
+	require.NoError(t, moved.Start())
+	require.NoError(t, moved.WaitStarted(c.ctx))
+	c.await("its peers to miss it", func() bool { return slices.Contains(c.health(1).Unreachable, nodes[0].Name) })
+	_, err = c.client.SubmitOrder(c.ctx, c.change(nodes), c.Steward)
+	require.NoError(t, err)
+	require.NoError(t, m.sync(c.ctx))
+}

@@ -171,7 +171,7 @@ func (c *Clearer) askClearance(ctx context.Context, node protocol.Node, order *p
 		v.clearance, v.refusal = c.clear(ctx, order)
 		return v, true
 	}
-	reply, err := c.mesh.Call(ctx, peer.ID(node.Key), TopicClearance, protocol.Command{Order: order}.Encode(c.roster.Ledger))
+	reply, err := c.call(ctx, node, order)
 	switch parts, _ := catchup.Unpack(reply); len(parts) {
 	case 1:
 		if k, err := protocol.DecodeClearance(parts[0]); err == nil && k.Key == node.Key && k.Clears(c.roster.Ledger, order) && c.fresh(k) {
@@ -183,6 +183,15 @@ func (c *Clearer) askClearance(ctx context.Context, node protocol.Node, order *p
 		}
 	}
 	return v, err == nil
+}
+
+// call shows an order to a present node. One that the order moves is called at its new address, where it must be for the order to pass.
+func (c *Clearer) call(ctx context.Context, node protocol.Node, order *protocol.Order) ([]byte, error) {
+	id, request, next := peer.ID(node.Key), protocol.Command{Order: order}.Encode(c.roster.Ledger), order.Action.Committee
+	if i := next.Index(node.Key); i >= 0 && next.Nodes[i].Peer != node.Peer {
+		return c.mesh.CallAt(ctx, id, c.prober.members.dialled(next.Nodes[i].Peer), TopicClearance, request)
+	}
+	return c.mesh.Call(ctx, id, TopicClearance, request)
 }
 
 // fresh reports whether a clearance will last until it is in a block. A liar's might be about to lapse.

@@ -129,7 +129,7 @@ const (
 	lacksRules
 	deniedSecret // by the order itself. A node that says so is not believed, or it could block any change.
 	sitsOut      // it is otherwise fit, but has a seat and does not vote yet
-	lacksHistory // it has caught up from a snapshot, and its archive is not whole yet
+	lacksHistory // it has caught up, but its archive or its index is not whole yet
 )
 
 // suits reports whether a node is ready for the next committee. One that sits out may do so there too. The present
@@ -332,7 +332,7 @@ func (p *Prober) fitness(q question) fitness {
 	}
 	if !p.hasCaughtUp.Load() || p.replica.Store.Height()+probeSlack < q.height {
 		return behind
-	} else if p.replica.Store.Lacking() > 0 {
+	} else if p.replica.Store.Lacking() > 0 || p.replica.Store.Reindexing() {
 		return lacksHistory
 	} else if p.members.Seated() && !p.hasVoted() {
 		return sitsOut

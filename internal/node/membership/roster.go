@@ -187,12 +187,16 @@ func (m *Membership) linkPeers() {
 
 // invite lets the nodes of a proposed committee fetch the archive, until the next handover at the latest. A session
 // outlasts its handover for a moment, in which a node that has just been removed could show an earlier order that names it.
+// A present node that the committee moves is called at its new address too, since the handover may need its vote.
 func (m *Membership) invite(next *protocol.Committee, duration time.Duration) {
 	m.following <- struct{}{}
 	defer func() { <-m.following }()
-	if next.Epoch > m.Roster().Epoch() {
+	if present := m.Roster().Committee(); next.Epoch > present.Epoch {
 		for _, node := range next.Nodes {
 			m.mesh.Invite(peer.ID(node.Key), duration)
+			if i := present.Index(node.Key); i >= 0 && present.Nodes[i].Peer != node.Peer {
+				m.mesh.SetAddresses(peer.ID(node.Key), m.dialled(present.Nodes[i].Peer), m.dialled(node.Peer))
+			}
 		}
 	}
 }

@@ -1,0 +1,13 @@
+Status: fixed
+
+Found by: a tester, at e5629717.
+
+# 4246: `rules change` did not wait for a node to have all its history
+
+**How it showed.** The order passed while a node had indexed 187 of 771 blocks. No harm was seen.
+
+**Cause.** The probe asked whether the archive was whole, and not the index.
+
+**Fix.** It asks both. So a node that is building its index also counts as one of the two that may lack history in any other change of committee.
+
+**Test.** `TestANodeLacksHistoryUntilItsIndexIsWhole`, in `internal/node/membership`.
