@@ -5,12 +5,17 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
 // A markerFault is a file system on which a folder cannot be synced once it has a new marker for Pebble's manifest.
@@ -57,4 +62,30 @@ func TestAFolderThatFailsToSyncInTheBackgroundFailsTheIndexWithNoPanic(t *testin
 		defer x.Close()
 	}
 	require.ErrorIs(t, err, syscall.EIO)
+}
+
+// Pebble says "bit flip found" only after its search, which for a block of megabytes takes minutes.
+func TestAFlippedBitInALongRowEndsTheIndexWithNoSearchForIt(t *testing.T) {
+	dir, key, quiet := t.TempDir(), tableKey(7, 1), slog.New(slog.DiscardHandler)
+	x := fixture.Must(Open(vfs.Default, dir, nil, 1, quiet))
+	require.NoError(t, errors.Join(x.db.Set(key, make([]byte, 1<<20), pebble.NoSync), x.db.DB.Flush(), x.Flush(), x.Close()))
+
+	x = fixture.Must(Open(vfs.Default, dir, nil, 1, quiet))
+	row, closer, err := x.db.Get(key)
+	require.NoError(t, err)
+	require.Len(t, row, 1<<20)
+	require.NoError(t, errors.Join(closer.Close(), x.Close()))
+
+	for _, table := range fixture.Must(filepath.Glob(filepath.Join(dir, "*.sst"))) {
+		if data := fixture.Must(os.ReadFile(table)); len(data) > 1<<20 {
+			data[1000] ^= 1
+			require.NoError(t, os.WriteFile(table, data, 0o600))
+		}
+	}
+	x = fixture.Must(Open(vfs.Default, dir, nil, 1, quiet))
+	defer x.Close()
+	_, _, err = x.db.Get(key)
+	require.ErrorIs(t, x.Err(), ErrDamaged)
+	require.ErrorIs(t, err, ErrDamaged)
+	require.NotContains(t, x.Err().Error(), "bit flip found")
 }
