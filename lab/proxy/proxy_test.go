@@ -271,3 +271,12 @@ func TestABrowserResumesItsSession(t *testing.T) {
 		}
 	})
 }
+
+func TestAProxyWhoseNodeIsDownLogsNoCaller(t *testing.T) {
+	behindEach(t, false, func(t *testing.T, s *stand) {
+		require.NotEmpty(t, s.call(2, wire.Read, "who"))
+		s.server.Close()
+		require.GreaterOrEqual(t, fixture.Must(s.post(t.Context(), 77, request(wire.Read, []byte("who")))).StatusCode, 500)
+		require.NotContains(t, string(fixture.Must(os.ReadFile(filepath.Join(s.spec.Dir, s.spec.Program+".log")))), "127.0.0.77")
+	})
+}
