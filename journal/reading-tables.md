@@ -23,7 +23,7 @@ No reader can tell two files apart that are the same byte for byte. So the reade
 | Its 3,000 wrong ones: let through | 0 | 0 |
 | 172 ways of saving or spoiling three files: as expected | 119 | 121 |
 
-We did not delete the checks for a scale in a title, a rival column, or an account outside its column. Without them, files that version 3 refused would be paid with no figure at all. They now ask for the total. A stated total is believed: whoever copies it from a column in cents pays a hundred times too much, as at a bank.
+We did not delete the checks for a scale in a title, a rival column, or an account outside its column. Without them, files that version 3 refused would be paid with no figure at all. They now ask for the total. A stated total was believed, so whoever copied it from a column in cents paid a hundred times too much. That was wrong, and a file that names another unit is [now refused](bugs/4248-amounts-in-cents.md).
 
 Two first tries were wrong. Asking for the total before any cell that begins with a digit made it depend on a member's random key, so columns of keys and accounts, which refuse the end of an amount, are exempt. And looking for line breaks in trimmed cells missed rows that two ditto marks had joined; the made-up wrong files showed that.
 

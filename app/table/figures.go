@@ -12,6 +12,7 @@ import (
 
 // The reader never chooses between two readings of a file. It takes each cell as it stands, and if anything could have
 // been meant otherwise, it asks for the total. Only the file's author knows that, so no refusal gives it away.
+// A total cannot vouch for a unit, since it may be in that unit too. So a file that names another unit is always refused.
 
 // TotalNeeded is the refusal of a file that is read only with its total. Its message says why.
 const TotalNeeded protocol.Code = "total_needed"
@@ -69,29 +70,30 @@ func isAmount(cell string) bool {
 	return err == nil
 }
 
-var (
-	// factor matches a scale that is written in digits or signs, and statedUnit captures what a title says that its numbers are in.
-	factor = regexp.MustCompile(`(?i)(\b(in|en|em|x|by|of|times|1/)|[×*÷(]) ?(\pL+|\p{Sc})? ?10?[,.' ]?00+(\D|$)|(^|\D)['’]000|[\p{Sc}(]000|[¢￠]|` +
-		`\b(?-i:[kKmMT](EUR|USD|GBP|[€$£]))|(\b(in|en|em) |\()(c|cts?|p|k|m|mn|mio|mil|miles|mille|mila|minor|sen|fen|fils|[öø]re)\b`)
-	statedUnit = regexp.MustCompile(`(?i)\b(?:(?:amounts|figures|values|sums)(?: are)?(?: shown| given| stated)? in|currency:) ([^-–,;.()\t|"]+)`)
-	number     = regexp.MustCompile(`\d+`)
-)
+var number = regexp.MustCompile(`\d+`)
 
-// doubtTitle notes a title that may give the amounts a scale, or that may be a row, as after sorting a whole sheet. It is given the headings too.
-func (t *Table) doubtTitle(top string) {
+// checkTitle refuses a title that names another unit, and notes one that may be a row, as after sorting a whole sheet. It is given the headings too.
+func (t *Table) checkTitle(top string) error {
 	for i, line := range strings.Split(top, "\n") {
 		if t.hasAccount(line) && len(number.FindAllString(line, 2)) == 2 {
 			t.doubtf(i+1, "it looks like a row, but the rows begin below line %d", t.above)
 		} else if i+1 >= t.line {
 			continue
 		}
-		listed := true
-		if stated := statedUnit.FindStringSubmatch(line); stated != nil {
-			_, listed = unitIn(stated[1], false)
+		if namesOtherUnit(line) {
+			return Refuse(i+1, "%.60q gives the amounts another unit than the ledger's; write them as plain amounts like 12.50, and remove those words", line)
+		} else if HasWord(line, scaleWords...) || unlistedUnit(line) != "" {
+			t.doubtScale(i+1, "%.60q may change what the numbers below it mean", line)
 		}
-		if !listed || HasWord(line, scaleWords...) || factor.MatchString(line) {
-			t.doubtf(i+1, "%.60q may change what the numbers below it mean", line)
-		}
+	}
+	return nil
+}
+
+// doubtScale is doubtf for something that bears on every column of amounts, and so also on those that the total does not add up.
+func (t *Table) doubtScale(line int, format string, args ...any) {
+	t.doubtf(line, format, args...)
+	if t.otherDoubt == nil && slices.ContainsFunc(t.columns, func(c Column) bool { return c.Amount && !c.Needed && t.Heading(c.Name) != "" }) {
+		t.otherDoubt = Refuse(line, format, args...)
 	}
 }
 

@@ -80,8 +80,9 @@ func Open(file []byte, columns ...Column) (*Table, error) {
 				return nil, Refuse(line, "two columns are called %s; rename one", h.twice)
 			} else if err := t.checkHeadings(); err != nil {
 				return nil, Refuse(line, "%v", err)
+			} else if err := t.checkTitle(text[:start+h.size]); err != nil {
+				return nil, err
 			}
-			t.doubtTitle(text[:start+h.size])
 			return t, nil
 		}
 		if len(h.places) > len(nearest.places) {

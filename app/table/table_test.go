@@ -14,6 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/app/table"
 	"ferrowmere.coop/tallyline/app/table/sheet"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -179,6 +180,32 @@ func TestAScaleIsSeenInATitleOrBesideTheAmount(t *testing.T) {
 		"name,limit,currency\nOak,200,ct":           "line 2: its unit",
 		"name,limit,\nOak,2,EUR\nAsh,2,USD":         "line 3: the file names different units",
 	})
+}
+
+// Whoever takes the total from the file's own column has it in the same unit.
+func TestNoTotalVouchesForAnotherUnit(t *testing.T) {
+	files := []string{"name,limit,unit\nOak,200,cents", "name,limit,\nOak,200,pence", "name,limit,currency\nOak,200,lipa"}
+	for title := range strings.SplitSeq("Amounts in cents|Balances in cents|Wages (cents)|Wages week 3 cents|Cents|Cents paid this week|Unit: cents|In pence throughout|"+
+		"Wages (Thousand Tallies)|thousands of credits|Beträge in Cent|Суммы в копейках|All amounts in lipas|Amounts x100|Amounts in ¢", "|") {
+		files = append(files, title+"\nname,limit\nOak,200")
+	}
+	for _, file := range files {
+		for _, total := range []string{"", "2", "200"} {
+			_, err := readWith(file, total)
+			fixture.WantCode(t, err, table.BadCSV)
+			require.ErrorContains(t, err, "unit", file)
+		}
+	}
+}
+
+// The row's author left out the hours, and typed the note "rate,12.50". A row of 12.50 for 400.00 hours has the same bytes.
+func TestACommaInANoteOfAShortRowChangesNoAmount(t *testing.T) {
+	if knownbug.Shown(t, 4249, "was read as") {
+		return
+	}
+	if rows, err := read("name,note,limit,hours\nOak,rate,12.50,400.00"); err == nil && rows[0] != "Oak=400.00" {
+		t.Errorf("it was read as %s", rows[0])
+	}
 }
 
 func TestWhatChangesNoAmountIsPassedOver(t *testing.T) {

@@ -80,6 +80,45 @@ func unitIn(note string, signed bool) (unit string, listed bool) {
 	return unit, !strings.ContainsAny(note, "-=") || !signed && len(words) > 0
 }
 
+var (
+	// factor matches a scale that is written in digits or signs, and statedUnit captures what a title says that its numbers are in.
+	factor = regexp.MustCompile(`(?i)(\b(in|en|em|x|by|of|times|1/)|[×*÷(]) ?(\pL+|\p{Sc})? ?10?[,.' ]?00+(\D|$)|(^|\D)['’]000|[\p{Sc}(]000|[¢￠]|` +
+		`\b(?-i:[kKmMT](EUR|USD|GBP|[€$£]))|(\b(in|en|em) |\()(c|cts?|p|k|m|mn|mio|mil|miles|mille|mila|minor|sen|fen|fils|[öø]re)\b`)
+	statedUnit = regexp.MustCompile(`(?i)\b(?:(?:amounts|figures|values|sums)(?: are)?(?: shown| given| stated)? in|currency:) ([^-–,;.()\t|"]+)`)
+)
+
+// unlistedUnit returns what a text says that amounts are in, unless all of that is on the list.
+func unlistedUnit(text string) string {
+	if stated := statedUnit.FindStringSubmatch(text); stated != nil {
+		if _, listed := unitIn(stated[1], false); !listed {
+			return stated[1]
+		}
+	}
+	return ""
+}
+
+// namesOtherUnit reports whether a text says that amounts are in parts or multiples of a unit, or in one that is no currency.
+// A word of scale does so unless it is within a name or a saying, as in "Ten Cent Store" and "3 per cent".
+func namesOtherUnit(text string) bool {
+	if unit := unlistedUnit(text); unit != "" && !slices.ContainsFunc(strings.Fields(unit), IsCurrency) {
+		return true
+	}
+	for phrase := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsPunct(r) || r == '\t' || r == '|' }) {
+		words := slices.Concat([]string{""}, protocol.Words(phrase), []string{""})
+		for i, word := range words {
+			if !slices.Contains(scaleWords, word) {
+				continue
+			}
+			before, after := words[i-1], words[i+1]
+			ends := after == "" || IsCurrency(after) || slices.Contains(ownUnits, after) || slices.Contains(unitWords, after) || slices.Contains(remarkWords, after)
+			if slices.Contains(inWords, before) || ends && !slices.Contains(noUnitAfter, before) {
+				return true
+			}
+		}
+	}
+	return factor.MatchString(text)
+}
+
 // checkHeadings refuses those under which amounts may not be whole units of one currency.
 func (t *Table) checkHeadings() error {
 	for at, heading := range t.Headings {
@@ -108,8 +147,12 @@ func (t *Table) checkHeadings() error {
 func (t *Table) checkUnit(line, at int, cell string) error {
 	if IsCurrency(cell) {
 		return t.noteUnit(cell)
-	} else if _, listed := unitIn(cell, false); !listed && (HasWord(cell, scaleWords...) || t.Headings[at] != "" && !HasWord(t.Headings[at], "unit", "units", "unidad")) {
-		t.doubtf(line, "its unit is %.40q, which may not be the ledger's", cell)
+	} else if _, listed := unitIn(cell, false); listed {
+		return nil
+	} else if namesOtherUnit(cell) || t.Headings[at] != "" && !HasWord(t.Headings[at], "unit", "units", "unidad") {
+		return fmt.Errorf("its unit is %.40q, which is not the ledger's; write every amount in the ledger's own, like 12.50, and remove that column", cell)
+	} else if HasWord(cell, scaleWords...) {
+		t.doubtScale(line, "its unit is %.40q, which may not be the ledger's", cell)
 	}
 	return nil
 }

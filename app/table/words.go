@@ -13,6 +13,9 @@ var (
 		"kobo pesewas ngwee tambala satang piastres piasters kuruş grosz grosze groszy groszach rappen kopeks kopecks kopeken копейки копеек копейках коп stotinki agorot millimes " +
 		"subunit subunits tenths hundred hundreds hundredths thou thous 千 万 萬 thousand lacs thousands thousandths million millions billions lakh lakhs crore crores 000s " +
 		"millones millares milliers milhares milhões migliaia milioni tausend tausende millionen tsd duizend duizenden tys tysiącach тыс тысячах млн")
+	// A word of scale is a unit after one of inWords, and is none after one of noUnitAfter.
+	inWords     = protocol.Words("in en em w в")
+	noUnitAfter = protocol.Words("per and few mr mrs ms miss")
 	// ownUnits are what cooperatives call their unit, and short forms that name a currency only where a unit is expected.
 	ownUnits = protocol.Words("tally tallies points puntos punkte lets taler acorns bobbins talents talente tly fmc kshs ushs tshs shs r n rm bs q fr ft tl")
 	// unitWords and remarkWords are all that a heading may say in brackets, besides a date and a unit. A remark might turn the sign of a balance.
