@@ -111,7 +111,7 @@ func TestLong_AClerksOpeningThatGotNoAnswerGetsANewKeyOnceTheClerkHasLeft(t *tes
 	const open = "account open %s --name farm --limit 10 --recovery farm.key"
 	w.do("charter keygen --name cleo --key cleo.key --card cleo.json")
 	w.do("clerk appoint %s --limit 10 --accounts 1 cleo.json", adaAndBen)
-	kept := w.timesOut(withheld, open, asCleo)
+	kept := w.timesOut(noQuorum, open, asCleo)
 	seen := fixture.Must(keyfile.ReadRecovery(w.path("farm.key")))
 	w.do("clerk dismiss %s", adaAndBen)
 	w.do(open, adaAndBen)
