@@ -45,7 +45,7 @@ func TestDuesUnderAUsedReferenceChangeNoRateAndVoidNoCorrection(t *testing.T) {
 		w.refused("name_used", "levy charge STEWARD 6 --ref once %s", how)
 		w.says(w.text("overview STEWARD"), "members pay 8.00 a month and 2% of sales")
 	}
-	w.says(w.text("levy set STEWARD --monthly 5 --percent 1 --now --ref once"), "charged nothing and changed no rate")
+	w.says(w.refused("name_used", "levy set STEWARD --monthly 5 --percent 1 --now --ref once").Message, "charged nothing and changed no rate")
 	w.refused("name_used", "levy set STEWARD --monthly 6 --now --ref once")
 	w.says(w.refused("usage", "levy set STEWARD --monthly 5 --now --propose").Message, "levy charge 5.00")
 	w.do("order submit CHARTER correction.json")
@@ -67,12 +67,13 @@ func TestLong_DuesThatAreRunAgainAreChargedOnceAndUndoNoLaterOrder(t *testing.T)
 	w.member("shop", "100")
 	w.unheard("levy set STEWARD --monthly 10 --now")
 	w.do("levy set STEWARD --monthly 3")
-	said := w.text("levy set STEWARD --monthly 10 --now")
+	said := w.refused("name_used", "levy set STEWARD --monthly 10 --now").Message
 	w.says(said, "changed no rate", "without --now")
 	w.equal("naming rates that are not in force", strings.Contains(said, "10.00"), false)
 	w.says(w.text("overview STEWARD"), "members pay 3.00 a month")
 	w.do("levy set STEWARD --monthly 10")
 	w.says(w.text("overview STEWARD"), "members pay 10.00 a month")
+	w.says(w.text("levy set STEWARD --monthly 10 --now"), "changed no rate")
 	w.equal("the balance", w.balance("shop").Balance, -10_00)
 	w.refused("name_used", "levy set STEWARD --monthly 11 --now")
 }

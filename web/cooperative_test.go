@@ -32,7 +32,7 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 	c.OpenAccount("Cy Reed", 0) // the next block collects the dues
 
 	d.Press("Cooperative's account")
-	d.See("Monthly dues")
+	d.See("Membership dues")
 	d.Type("Payee's account number", ada.String())
 	d.Type("Amount to pay", "2")
 	d.Type("Reference", "rent")

@@ -122,7 +122,7 @@ func (s *session) repeatOf(levy protocol.Levy) (cli.Result, error) {
 	if err != nil {
 		return nil, err
 	} else if totals.Levy != levy {
-		return nil, cli.Errorf(protocol.NameUsed, "that charge has been made already, and other rates are in force, so this changed nothing; "+
+		return nil, cli.Errorf(protocol.NameUsed, "that charge has been made already, and other rates are in force, so this charged nothing and changed no rate; "+
 			"`levy set` without --now changes only the rates, and a new --ref charges once more")
 	}
 	return done{Action: protocol.SetLevy, Repeated: true, text: "This charged nothing and changed no rate: those dues are in force already."}, nil

@@ -21,3 +21,5 @@ One equal row is not enough, since two large cooperatives have such rows by chan
 **What it cannot see.** A list in which most names and most balances have changed is another list, for all that its rows show. Two copies that were both checked before either was in are [3002](3002-a-list-came-twice-while-one-copy-stalled.md).
 
 **Tests.** `TestANewReferenceDoesNotBringAnEditedListAgain` in `e2e`, and `TestFurtherBooksAreComparedWithEachEarlierList` in `app/steward`. Both fail without the fix.
+
+**Later.** See [4199](4199-a-flat-fee-hid-the-same-books.md) for a flat fee, and [4200](4200-books-that-share-nothing-come-twice.md) for what remains.

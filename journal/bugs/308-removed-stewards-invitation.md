@@ -16,3 +16,5 @@ Voiding only what the steward had signed would not do: whoever drafts a file has
 **Cost.** Availability: members who had not yet accepted must each be invited again, even if a steward only changed keys. Such an order reads every account once. An account has one more flag in a checkpoint.
 
 **Second reader.** With the fix taken out, both tests failed as stated. By reading, an opening that the clerk drafts and enough stewards sign counts as theirs, so dismissing the clerk does not void it.
+
+**Later.** A repeated command made such an invitation good again, and the stewards could finish a clerk's import: see [4190](4190-a-repeated-order-kept-its-secret.md).

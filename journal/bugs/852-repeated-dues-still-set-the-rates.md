@@ -22,3 +22,5 @@ A steward who wants other rates after a charge gives one more order.
 **Tester.** On seven real nodes a repeat changed no rate and charged nothing, whether it came directly, as a proposal, in a file, from the console or after all nodes were killed, and the outside check of commands held; the ledger's test and the long test fail without the fix. Both replaced tests were wrong, since they demanded that a command which is run again undo a later order, against O4 and the guide, and their replacements demand as much and more.
 Of the saved promises it breaks only N11's "old blocks replay for ever", as its cost says and as is allowed before a release: a history in which a repeat had set the rates failed its audit and stopped the upgraded node, though only at a later block that showed the difference. A history with one charge and a share, and no checkpoint, replayed alike, so the cost overstates that.
 "The documents have their promise back" is not wholly true: dues with no monthly amount ignore their reference ([856](856-dues-with-no-monthly-amount-ignored-their-reference.md)), a proposal, a file and the console still advise a new reference ([858](858-advice-that-charged-the-dues-again.md)), and a repeat that "does nothing" voids a correction that waits ([859](859-a-repeat-of-the-dues-voids-a-waiting-correction.md)). With `--json` a repeat again says `done`, with `repeated`, while other rates are in force.
+
+**Later.** The command is no longer called a repeat while other rates are in force: see [4194](4194-new-dues-were-called-done.md).

@@ -127,9 +127,9 @@ const step = (label, method, id, style = "", more = {}) => action(label, async (
   }
 }, style);
 
-function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, awaited, invites }, namesakes) {
+function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, awaited, invites, bylaws, declinedBy = [] }, namesakes) {
   const approve = (label, ...others) => h("div.buttons", {}, step(label, "approve", id, ".primary", { namesakes }), others);
-  if (withdrawnByMe) return notice("info", words.youWithdrew);
+  if (withdrawnByMe) return notice("info", words.youWithdrew, bylaws.stewards.length - declinedBy.length >= bylaws.threshold ? words.othersMay : words.tooFewLeft);
   if (missing === 0) return approve(words.submit);
   if (state === "draft") return approve(session.clerk || (missing === 1 && !signedByMe && !awaited) ? words.signAndSubmit : words.propose);
   if (!signedByMe || unsent) return approve(words.approve, !signedByMe && state === "waiting" && step(words.decline, "withdraw", id));
