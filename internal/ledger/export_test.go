@@ -49,3 +49,6 @@ func (l *Ledger) LowerCeilings(accounts protocol.AccountID, devices protocol.Dev
 
 // BudgetUsed is what a device has used for its syncs, and for its hand-ins.
 func (l *Ledger) BudgetUsed(id protocol.DeviceID) [2]uint32 { return l.devices.at(id).budget.used }
+
+// PledgeRows is how many rows of pledges an account has.
+func (l *Ledger) PledgeRows(id protocol.AccountID) int { return len(l.pledgesOf(id)) }

@@ -87,6 +87,51 @@ func TestAnOldNumberComesOnlyOnce(t *testing.T) {
 	equal(t, w.order(pair("C1", "170")).Code, p.OK)
 }
 
+func TestAnOldNumberIsOneNumberWhateverItsLabel(t *testing.T) {
+	w := newWorld(t)
+	bring := func(number string) p.Code { return w.order(partsOf(1, p.Opening{MemberNo: number})[0]).Code }
+	for _, number := range []string{"71", "No. 1071", "B71", "NO 71", "NR 71", "NO71", "7.1", "No.", "710"} {
+		equal(t, bring(number), p.OK)
+	}
+	for range 2 {
+		for _, again := range []string{"No. 71", "Nr 071", "No71", "#71", `="71"`, "Member no. 71", "ID-71", "№71", "71.0", "1,071", "1071", "No. b71", "no 71"} {
+			if bring(again) != p.AlreadyImported {
+				t.Errorf("%s has come in too", again)
+			}
+		}
+		w.restart()
+	}
+}
+
+func TestAnOldNumberThatCameTwiceUnderVersion4StaysTakenIfOneIsUndone(t *testing.T) {
+	underVersion(t, 4)
+	w := newWorld(t)
+	equal(t, w.order(partsOf(1, p.Opening{MemberNo: "No. 71"})[0]).Code, p.OK)
+	equal(t, w.order(partsOf(1, p.Opening{MemberNo: "71", Limit: 5, Balance: -5}, p.Opening{Balance: 5})[0]).Code, p.OK)
+	w.order(w.amendment(func(m *p.Committee) { m.Rules = 5 }))
+	equal(t, w.order(p.Action{Kind: p.UndoMove}).Code, p.OK)
+	for range 2 {
+		equal(t, w.order(partsOf(1, p.Opening{MemberNo: "71"})[0]).Code, p.AlreadyImported)
+		w.restart()
+	}
+}
+
+func TestUndoingAMoveGivesNoMoneyAwayAndNoOlderOrderUndoesIt(t *testing.T) {
+	w := newWorld(t)
+	donor := w.open(500, 1).phones[0]
+	donor.sync(500)
+	donor.pay(&household{}, 500)
+	donor.sync(0)
+	ada := w.order(partsOf(1, p.Opening{Name: "Ada", Limit: 200, Balance: -120}, p.Opening{Name: "Ben", Balance: 120})[0]).Account
+	w.order(p.Action{Kind: p.CloseAccount, Account: ada})
+	equal(t, w.order(p.Action{Kind: p.WriteOff, Account: ada, Amount: 120}).Code, p.AlreadyImported)
+	reinstate := coop.OrderAfter(w.Point(), p.Action{Kind: p.Reinstate, Account: ada}, w.now+1000)
+	equal(t, w.order(p.Action{Kind: p.UndoMove}).Code, p.OK)
+	equal(t, w.apply(reinstate).Code, p.Superseded)
+	equal(t, fmt.Sprint(w.view(ada).Closed, w.view(ada).Balance, w.overview().Funds), "true 0.00 5.00")
+	equal(t, w.order(p.Action{Kind: p.Reinstate, Account: ada}).Code, p.OK)
+}
+
 func TestNoOrderTakesAnOldNumberFromBooksThatArePartlyIn(t *testing.T) {
 	w, ada, ben := newWorld(t), p.Opening{MemberNo: "1", Limit: 50, Balance: -50}, p.Opening{MemberNo: "2", Balance: 50}
 	first, resorted := partsOf(1, ada, ben), partsUnder("resorted", 1, ben, ada)

@@ -22,6 +22,7 @@ type staffedShop struct {
 	sales        []p.Amount // and refunds, oldest first
 	spends       []p.SpendID
 	hashes       []p.ShortHash
+	shown        []p.Shown
 }
 
 func newStaffedShop(t *testing.T, rules int) *staffedShop {
@@ -36,6 +37,7 @@ func newStaffedShop(t *testing.T, rules int) *staffedShop {
 					s.sales = append(s.sales, e.Amount)
 				}
 				s.spends, s.hashes = append(s.spends, p.SpendID{Device: device, Seq: log.Last()}), append(s.hashes, log.Entries[log.Last()-1].ShortHash())
+				s.shown = append(s.shown, log.Payment(first-1, log.Last()).Shown())
 			}
 			request++
 			equal(t, s.Confirm(log.Sync(first, log.Last(), p.Request{Number: request, Demand: p.Demand{Want: 1e5}})).Result.Code, p.OK)
@@ -125,8 +127,9 @@ func TestNoQueryTellsAStaffTillOfOtherMoney(t *testing.T) {
 	}
 	require.ElementsMatch(t, s.sales, told(s.read(s.till, p.Query{Kind: p.QuerySpends, Spends: s.spends})))
 	receipts := append([]p.Amount{777, 777}, s.sales...) // it may have been shown the shop's own payment, and the worker's refund
-	require.ElementsMatch(t, receipts, told(update))
-	require.ElementsMatch(t, receipts, told(s.read(s.till, p.Query{Kind: p.QuerySpends, Spends: s.spends, ShortHashes: s.hashes})))
+	require.ElementsMatch(t, s.sales, told(update))
+	require.ElementsMatch(t, s.sales, told(s.read(s.till, p.Query{Kind: p.QuerySpends, Spends: s.spends, ShortHashes: s.hashes})))
+	require.ElementsMatch(t, receipts, told(s.read(s.till, p.Query{Kind: p.QuerySpends, Spends: s.spends, ShortHashes: s.hashes, Shown: s.shown})))
 
 	require.NotZero(t, s.read(s.owner, p.Query{Kind: p.QueryAccount}).Account.Balance)
 	require.Contains(t, amountsOf(s.read(s.owner, p.Query{Kind: p.QueryStatement}).Statement.Entries), p.Amount(777))
@@ -155,18 +158,40 @@ func TestAStaffTillDoesNotReadWagesThatItsAccountIsPaid(t *testing.T) {
 }
 
 func TestAStaffTillHearsOfAPaymentThatNobodyAskedForOnlyByItsReceipt(t *testing.T) {
-	s := newStaffedShop(t, 3)
-	told := func(hashes []p.ShortHash) (amounts []p.Amount) {
-		for _, v := range s.read(s.till, p.Query{Kind: p.QuerySpends, Spends: s.spends, ShortHashes: hashes}).Spends {
-			if v.Line != nil {
-				amounts = append(amounts, v.Line.Amount)
-			}
+	for rules := 3; rules <= p.NewestRules; rules++ {
+		s := newStaffedShop(t, rules)
+		forged := make([]p.Shown, len(s.shown))
+		for _, q := range []p.Query{{Kind: p.QueryUpdate}, {Kind: p.QuerySpends}, {Kind: p.QuerySpends, ShortHashes: s.hashes}, {Kind: p.QuerySpends, ShortHashes: s.hashes, Shown: forged}} {
+			require.Less(t, slices.Max(s.told(t, s.till, q)), p.Amount(100))
 		}
-		return amounts
+		byReceipt := s.told(t, s.till, p.Query{Kind: p.QuerySpends, ShortHashes: s.hashes, Shown: s.shown})
+		require.Contains(t, byReceipt, p.Amount(888))
+		require.NotContains(t, byReceipt, p.Amount(111))
 	}
-	require.Less(t, slices.Max(told(nil)), p.Amount(100))
-	require.Contains(t, told(s.hashes), p.Amount(888))
-	require.NotContains(t, told(s.hashes), p.Amount(111))
+}
+
+// told asks about every spend, and returns the amounts that a key is told. It must be told nothing at all of the rest, unless they are its own.
+func (s *staffedShop) told(t *testing.T, key p.PublicKey, q p.Query) (amounts []p.Amount) {
+	q.Spends = s.spends
+	for _, v := range s.read(key, q).Spends {
+		if v.Line != nil {
+			amounts = append(amounts, v.Line.Amount)
+		} else if key != s.owner || v.Device != 1 {
+			equal(t, v, p.SpendView{SpendID: v.SpendID})
+		}
+	}
+	return amounts
+}
+
+func TestALostDeviceCannotTestGuessesAtItsAccountsPayments(t *testing.T) {
+	for rules := 1; rules <= p.NewestRules; rules++ {
+		s := newStaffedShop(t, rules)
+		s.Order(p.Action{Kind: p.ReportLost, Account: s.id, Device: 1})
+		guessed := s.told(t, s.owner, p.Query{Kind: p.QuerySpends, ShortHashes: s.hashes})
+		require.Contains(t, guessed, p.Amount(1), "its own refund")
+		require.NotContains(t, guessed, p.Amount(10))
+		require.Contains(t, s.told(t, s.owner, p.Query{Kind: p.QuerySpends, ShortHashes: s.hashes, Shown: s.shown}), p.Amount(10))
+	}
 }
 
 // A till of an earlier release calls typed payments good if it finds itself first among the devices in use.
