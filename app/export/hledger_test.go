@@ -15,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/store/history"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -46,6 +47,7 @@ func TestAPeriodHasItsOwnDaysBetweenTheBalancesOfThose(t *testing.T) {
 		sync(protocol.TimeOf(begins.AddDate(0, 0, 1))-1, fixture.Spend(2, 1), fixture.Spend(9, 7))
 	}
 
+	written := map[[2]string]string{}
 	for _, c := range []struct {
 		first, last      string
 		spends           int
@@ -56,6 +58,7 @@ func TestAPeriodHasItsOwnDaysBetweenTheBalancesOfThose(t *testing.T) {
 		{"2027-02-02", "", 16, "1.01", "5.05"},
 		{"", "2027-02-02", 8, "", "2.02"},
 		{"2026-01-01", "2027-01-31", 0, "", "0.00"},
+		{"2027-02-04", "", 8, "3.03", "5.05"},
 	} {
 		var text strings.Builder
 		books, err := render(&text, coop.Roster, last, fixture.Must(protocol.ParseDays(c.first, c.last)), func(q protocol.Query) (*protocol.View, error) {
@@ -72,7 +75,7 @@ func TestAPeriodHasItsOwnDaysBetweenTheBalancesOfThose(t *testing.T) {
 		require.Equal(t, c.spends, strings.Count(text.String(), ") spend"), c)
 		require.True(t, strings.HasSuffix(text.String(), fmt.Sprintf("%s  0 = %s\n", name(2), c.closing)), text.String())
 		if c.opening != "" {
-			require.Contains(t, text.String(), fmt.Sprintf("%s opening balances\n    %s  -%s\n    %s  %[3]s\n", c.first, name(1), c.opening, name(2)))
+			require.Contains(t, text.String(), fmt.Sprintf("%s opening balances\n    %s  = -%s\n    %s  = %[3]s\n", c.first, name(1), c.opening, name(2)))
 		}
 		if hledger, err := exec.LookPath("hledger"); err == nil {
 			check := exec.Command(hledger, "-f", "-", "check", "--strict", "ordereddates")
@@ -80,6 +83,24 @@ func TestAPeriodHasItsOwnDaysBetweenTheBalancesOfThose(t *testing.T) {
 			said, err := check.CombinedOutput()
 			require.NoError(t, err, string(said))
 		}
+		written[[2]string{c.first, c.last}] = text.String()
+	}
+
+	joined := exec.Command(testbin.Need(t, "hledger"), "-f", "-", "balance", "-N", name(2))
+	joined.Stdin = strings.NewReader(written[[2]string{"", "2027-02-02"}] + written[[2]string{"2027-02-03", "2027-02-03"}] + written[[2]string{"2027-02-04", ""}])
+	said, err := joined.CombinedOutput()
+	require.NoError(t, err, string(said))
+	require.Equal(t, []string{"5.05", name(2)}, strings.Fields(string(said)), "periods that follow each other count each payment once")
+}
+
+func TestARefundNamesWhatItRefunds(t *testing.T) {
+	run := protocol.NewSegment(7, 3, protocol.Hash{}, []protocol.Entry{{To: 1, Amount: 5_00, Refund: protocol.SpendID{Device: 4, Seq: 2}}})
+	for rules, want := range map[int]string{4: "(7:3) spend  ;", 5: "(7:3) refund of 4:2  ;"} {
+		var text strings.Builder
+		r := renderer{out: bufio.NewWriter(&text), rules: rules}
+		require.NoError(t, r.writePosting(&protocol.Posting{Account: 2, Accounts: 3, Run: run}))
+		require.NoError(t, r.out.Flush())
+		require.Contains(t, text.String(), want)
 	}
 }
 

@@ -37,8 +37,8 @@ const (
 </STMTTRNRS></BANKMSGSRSV1>
 </OFX>
 `
-	// These are the most letters that OFX allows.
-	ofxNameLetters, ofxMemoLetters = 32, 255
+	// These are the most letters that OFX allows. Some readers count a memo's bytes.
+	ofxNameLetters, ofxMemoBytes = 32, 255
 )
 
 type ofxWriter struct {
@@ -80,7 +80,7 @@ func (o *ofxWriter) write(r *row) {
 		kind = "DEBIT"
 	}
 	fmt.Fprintf(o.out, "<STMTTRN><TRNTYPE>%s</TRNTYPE><DTPOSTED>%s</DTPOSTED><TRNAMT>%s</TRNAMT><FITID>%s</FITID><NAME>%s</NAME><MEMO>%s</MEMO></STMTTRN>\n",
-		kind, ofxTime(r.Confirmed), r.change, o.ids.next(&r.Line), ofxText(r.party(), ofxNameLetters), ofxText(r.memo(), ofxMemoLetters))
+		kind, ofxTime(r.Confirmed), r.change, o.ids.next(&r.Line), ofxText(r.party(), ofxNameLetters), markup.Replace(r.memo()))
 }
 
 func (o *ofxWriter) flush() error { return o.out.Flush() }
@@ -94,9 +94,9 @@ func (r *row) party() string {
 	return cmp.Or(strings.TrimSpace(r.name), r.other.String())
 }
 
-// memo begins with what a bookkeeper matches on, and ends with the numbers that lead back to the ledger.
+// memo begins with what a bookkeeper matches on, and ends with the numbers that lead back to the ledger. Only the beginning is cut to fit.
 func (r *row) memo() string {
-	words := []string{r.Bill, r.Note}
+	var words []string
 	if r.Refund != (protocol.SpendID{}) {
 		words = append(words, fmt.Sprintf("refund of %d:%d", r.Refund.Device, r.Refund.Seq))
 	}
@@ -109,6 +109,12 @@ func (r *row) memo() string {
 	if r.other != protocol.Reserve {
 		words = append(words, "account "+r.other.String())
 	}
+	numbers, text := joinWords(words...), joinWords(r.Bill, r.Note)
+	text = text[:min(len(text), ofxMemoBytes-len(", "+numbers))]
+	return joinWords(strings.ToValidUTF8(text, ""), numbers)
+}
+
+func joinWords(words ...string) string {
 	return strings.Join(slices.DeleteFunc(words, func(word string) bool { return word == "" }), ", ")
 }
 
