@@ -190,6 +190,15 @@ func TestTheClerkOpensAccountsWithinItsTermsUntilItIsDismissed(t *testing.T) {
 	fixture.WantCode(t, err, p.NotAllowed)
 }
 
+func TestAClerksOpeningDoesNotOutliveAStewardWhoMayHaveSeenItsInvitations(t *testing.T) {
+	w, clerk := newWorld(t), fixture.Key("clerk")
+	w.order(p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Key: p.PublicKeyOf(clerk), Limit: 100, Accounts: 4}})
+	early := coop.OrderAfter(w.Point(), openings(1, 100), w.now+1000, clerk)
+	w.amend(func(m *p.Committee) { m.Stewards, m.Threshold = m.Stewards[1:], 1 })
+	equal(t, w.apply(early).Code, p.Superseded)
+	equal(t, w.order(openings(1, 100), clerk).Code, p.OK)
+}
+
 func TestAStewardsKeyIsNeverTheClerks(t *testing.T) {
 	w, dara := newWorld(t), fixture.Key("dara")
 	appoint := p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Key: p.PublicKeyOf(dara), Limit: 100, Accounts: 4}}

@@ -177,6 +177,9 @@ func (m *member) judgeChange(old, v *protocol.AccountView) {
 		if t != nil && d.Escrow > was.Escrow && (t.forbid(d.Device) || d.Escrow > d.Cap || draining) {
 			m.Broke(OrdersHold, "under %+v, %+v became %+v", *t, was, d)
 		}
+		if t != nil && draining && was.Escrow > 0 && d.Expires > was.Expires && !m.dated(was, d, old.Time) {
+			m.Broke(OrdersHold, "under %+v, %+v was renewed as %+v", *t, was, d)
+		}
 		usedUp := d.Escrow == 0 && d.Expires == 0
 		if trader.fate == drowns && old.Height > trader.silent && (d.Expires != was.Expires && !usedUp && !m.dated(was, d, old.Time) || d.Escrow > was.Escrow) {
 			m.Broke(check.ReceiptsSettle, "with nothing but hand-ins, %+v became %+v", was, d)
