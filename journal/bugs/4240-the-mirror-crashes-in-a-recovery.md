@@ -11,3 +11,5 @@ Found by: a tester, at e5629717.
 **Fix.** A store with no index lacks every excerpt. The two refusals now say how to get the mirror's blocks, and name `--without-mirrors` only for a mirror whose folder is lost for good.
 
 **Test.** `TestAMirrorOutlivesEveryRequestOfANode`, in `internal/node/catchup`, asks a mirror on every topic with small and huge numbers.
+
+The outside check has a new disaster, `mirror_and_backups_7`, in which the backups have checkpoints. It does not show this bug: on e5629717, with seed 41, every promise held. By our reading, so small a ledger is indexed before its nodes are frozen. The tester's script, with 41 MB of blocks, passes now.
