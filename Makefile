@@ -101,6 +101,7 @@ outside-snapshots:
 	$(PYTHON) checks/protocol/run.py bin/snapshots $(SEED) 120 --faults snapshot_kills,snapshot_lies,in_turn,storm,new_committee
 outside-mirror:
 	$(PYTHON) checks/protocol/run.py bin $(SEED) 12 --disaster mirror_7
+	$(PYTHON) checks/protocol/run.py bin/snapshots $(SEED) 12 --disaster mirror_and_backups_7
 outside-orders:
 	$(PYTHON) checks/commands/run.py bin $(SEED) 150
 outside-upgrade-1.0.0 outside-upgrade-2.0.0 outside-upgrade-3.0.0 outside-upgrade-4.0.0:

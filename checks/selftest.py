@@ -310,8 +310,8 @@ def unpaid():
     c.balance[0].set(5, 100)
     c.balance[1].set(5, -50)
     for kind, to, amount, seq, right in (("pay_out", 1, 100, 0, set()), ("pay_out", 1, 101, 0, {"no_funds"}), ("write_off", 1, 50, 0, set()),
-                                         ("write_off", 1, 51, 0, {"not_owed"}), ("made_good", 1, 7, 5, set()), ("made_good", 1, 8, 4, {"not_owed"}),
-                                         ("made_good", 1, 7, 4, {"not_owed", "repeated"}), ("made_good", 2, 7, 5, {"not_owed"}),
+                                         ("write_off", 1, 51, 0, {"not_owed"}), ("made_good", 1, 7, 5, set()), ("made_good", 1, 8, 4, {"name_used"}),
+                                         ("made_good", 1, 7, 4, {"repeated"}), ("made_good", 2, 7, 5, {"not_owed"}),
                                          ("made_good", 1, 7, 6, {"not_owed"})):
         order = {"pays": (kind, to, amount), "after": 10, "spend": (3, seq)}
         assert {verdict for verdict in wire.VERDICTS if c.unpayable(order, verdict, 20)} == right, order

@@ -11,11 +11,11 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// staffTillWithTypedReceipts returns one that has 40 receipts of which no update tells it. Half of their payers have synced.
-func (n *network) staffTillWithTypedReceipts() counter {
+// tillWithTypedReceipts returns one that has 40 receipts. Half of their payers have synced.
+func (n *network) tillWithTypedReceipts(forStaff bool) counter {
 	account, _ := n.Open(0)
 	key := ledgertest.NewKey()
-	added := n.Order(NewDevice{ReceiveOnly: true}.Action(account, protocol.PublicKeyOf(key)))
+	added := n.Order(NewDevice{ReceiveOnly: forStaff}.Action(account, protocol.PublicKeyOf(key)))
 	till := n.newCounter(device.Identity{Key: key, Account: account, Device: added.Device})
 	till.visit()
 	for i := range 40 {
@@ -28,20 +28,20 @@ func (n *network) staffTillWithTypedReceipts() counter {
 }
 
 func TestAStaffTillSettlesTypedReceiptsInOneSyncAndHandsInOnlyThoseThatAreMissing(t *testing.T) {
-	x := newNetwork(t).staffTillWithTypedReceipts().visit()
+	x := newNetwork(t).tillWithTypedReceipts(true).visit()
 	require.Len(t, x.Paid, 40)
 	require.LessOrEqual(t, x.HandedIn, 20)
 }
 
 func TestAStaffTillSettlesTypedReceiptsWithOneParcel(t *testing.T) {
-	x := newNetwork(t).staffTillWithTypedReceipts().trip()
+	x := newNetwork(t).tillWithTypedReceipts(true).trip()
 	require.Len(t, x.Paid, 40)
 	require.Zero(t, x.Waiting)
 }
 
 func TestALostDeviceSettlesManyReceiptsWithOneParcel(t *testing.T) {
 	n := newNetwork(t)
-	till := n.staffTillWithTypedReceipts()
+	till := n.tillWithTypedReceipts(false)
 	n.Order(protocol.Action{Kind: protocol.ReportLost, Account: till.account(), Device: till.Identity().Device})
 	till.trip() // It learns that it is lost.
 	require.Len(t, till.trip().Paid, 40)

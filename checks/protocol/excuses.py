@@ -35,6 +35,11 @@ class Excuses:
                 or any(e is not order and about(e) & about(order) and e["after"] < height and decided(e, self.firsts[hash])
                        for hash, e in self.orders.items()))
 
+    def above_lowered_limit(self, sync, s, height):
+        """Whether a request can have been refused for its account's limit: that had been lowered, and the device is told to give some back."""
+        highest = max((x.value for x in self.set.get(("set_limit", s.account), ()) if x.first <= height), default=0)
+        return s.granted != sync["number"] and s.keep < s.allowance and min(self.may_be("set_limit", s.account, height - 1, height, 0)) < highest
+
     def shows(self, height, what, target, value):
         views = [(account, view) for _, account, view in self.views if view["height"] == height]
         if what == "cap":
@@ -86,5 +91,8 @@ class Excuses:
             device, seq = order["spend"]
             met = [x.amount for x in self.lines[to] if (x.kind, x.ref) == (kind, f"{device}:{seq}") and x.height <= last]
             too_soon = self.tip(device, order["after"]) < seq  # the order names no sale, so it must wait until the log has passed that number
-            return amount in met if verdict == "repeated" else verdict == "not_owed" and (bool(met) or self.owner[device] == to or too_soon)
+            if verdict in ("repeated", "name_used"):
+                return bool(met) and (amount in met) == (verdict == "repeated")
+            met_before = any((x.kind, x.ref) == (kind, f"{device}:{seq}") and x.height <= order["after"] for x in self.lines[to])
+            return verdict == "not_owed" and not met_before and (self.owner[device] == to or too_soon)
         return False
