@@ -69,23 +69,13 @@ func (c *Client) IfSignal(ctx context.Context, job func(context.Context, *Client
 	if deadline, hurried := ctx.Deadline(); hurried { // There must be time to get past silent nodes.
 		options.Patience = min(options.Patience, max(time.Millisecond, time.Until(deadline)/20))
 	}
+	if inHaste(ctx) {
+		options.Patience = min(options.Patience, hastyPatience)
+	}
 	own := New(c.Roster(), c.transport, options)
 	own.rankAs(c)
 	defer c.rankAs(own)
 	return job(ctx, own)
-}
-
-// InTurn is IfSignal for the questions before payments. They take turns, since a node answers only so many of an account's reads in a second.
-// It gives up without running its job if those that are ahead go for so long without progress.
-func (c *Client) InTurn(ctx context.Context, patience time.Duration, job func(context.Context, *Client) error) error {
-	waiting, cancel := Patiently(ctx, patience)
-	defer cancel()
-	release, inTurn := c.asking.take(waiting)
-	defer release()
-	if !inTurn {
-		return waiting.Err()
-	}
-	return c.IfSignal(WithProgress(ctx, func() { c.asking.progress(); progressed(ctx) }), job)
 }
 
 // rankAs takes over what another client knows of the nodes.

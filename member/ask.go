@@ -15,21 +15,33 @@ import (
 // Only the committee can tell one of an account's devices that another has paid a request.
 // So a device with signal asks it before paying a single request, in any form, and tells it afterwards.
 
-// A payer who may be standing at a counter waits at most askAtCounter for the committee's word, and allAtCounter with the confirmation.
-// A pledge that is slow to be answered adds its own patience.
-const askAtCounter, allAtCounter = time.Second, 1300 * time.Millisecond
+const (
+	// A payer who may be standing at a counter has no signal if no node shows itself within quietAtCounter. Otherwise it waits
+	// answerAtCounter for each answer, which is long enough for the committee to pass over f bad nodes.
+	quietAtCounter, answerAtCounter = 700 * time.Millisecond, 3 * time.Second
+	// It waits for the payment's confirmation until it has waited allAtCounter in all, but for leastToTell in any case.
+	allAtCounter, leastToTell = 1300 * time.Millisecond, 300 * time.Millisecond
+)
 
 // heavyPause is more than a device takes to regain the bytes of one confirmation. It waits so long before each, once it has used half of its budget.
 const heavyPause = 4 * time.Second
 
 func (d Draft) atCounter() bool { return !d.Afar && d.Patience == 0 }
 
-// patience is for each answer.
-func (d Draft) patience() time.Duration {
+func (d Draft) waits() client.Waits {
 	if d.atCounter() {
-		return askAtCounter * 7 / 10
+		return client.Waits{Quiet: quietAtCounter, Answer: answerAtCounter}
 	}
-	return cmp.Or(d.Patience, client.FetchTimeout)
+	patience := cmp.Or(d.Patience, client.FetchTimeout)
+	return client.Waits{Quiet: patience, Answer: patience}
+}
+
+// paceOf returns the context for a draft's questions.
+func (d Draft) paceOf(ctx context.Context) context.Context {
+	if d.atCounter() {
+		return client.InHaste(ctx)
+	}
+	return ctx
 }
 
 // Ask asks the committee whether another of the account's devices has paid a single request, or could. It only reads. It brings
@@ -38,24 +50,24 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 	if d.committee = c; !d.Single {
 		return false
 	}
-	began := time.Now()
-	if d.atCounter() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, askAtCounter)
-		defer cancel()
-	}
+	began, patience := time.Now(), d.waits().Answer
 	var account *protocol.AccountView
-	d.answered = c.InTurn(ctx, 2*d.patience(), func(ctx context.Context, c *client.Client) (err error) {
-		if d.unsaved, d.read, err = a.fetchParts(ctx, c, *d); err == nil {
-			account = a.accountNow(ctx, c, d.patience())
+	signal, err := c.Check(d.paceOf(ctx), d.waits(), func(ctx context.Context, c *client.Client, now protocol.Outcome) (err error) {
+		d.read = now
+		d.found, err = a.fetchSpends(ctx, c, now.Height, patience, protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
+			return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
+		})
+		if err == nil {
+			account = a.accountNow(ctx, c, d.waits().Quiet)
 		}
 		return err
-	}) == nil
+	})
+	d.signal, d.answered = d.signal || signal, err == nil
 	d.answered, d.waited = a.weigh(d) == nil && d.answered, d.waited+time.Since(began)
 	heard, _ := a.Device.LastHeard()
 	self, _ := client.DeviceIn(cmp.Or(account, heard.Account), a.Device.Identity().Device)
-	d.paced = self.Heavy // the ledger then takes no pledge, so as to leave room for the device's spends
-	d.pledges = d.answered && !d.paced && (account == nil || a.othersPayIn(account)) && a.Device.Roster().Committee().Rules >= 4
+	d.paced = self.Heavy
+	d.pledges = d.answered && (account == nil || a.othersPayIn(account)) && a.Device.Roster().Committee().Rules >= 4
 	return d.answered
 }
 
@@ -63,7 +75,7 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 // on a later day, and with signal, so its age casts no doubt on it once the committee has answered.
 func (a Account) weigh(d *Draft) error {
 	bill := d.Bill
-	if bill.Unsaved = d.unsaved; d.Afar && d.answered {
+	if bill.Found = d.found; d.Afar && d.answered {
 		bill.Made = 0
 	}
 	unpaid, err := a.Device.Unpaid(bill)
@@ -87,7 +99,7 @@ func (a Account) othersPayIn(account *protocol.AccountView) bool {
 	})
 }
 
-// accountNow follows another read, whose height and connection it uses, so it takes one round trip. It returns nil if it fails.
+// accountNow follows another read, whose height and connection it uses, so it takes one round trip. It returns nil if it fails, and the payment is then pledged.
 func (a Account) accountNow(ctx context.Context, c *client.Client, patience time.Duration) *protocol.AccountView {
 	ctx, cancel := client.Patiently(ctx, patience)
 	defer cancel()
@@ -95,63 +107,41 @@ func (a Account) accountNow(ctx context.Context, c *client.Client, patience time
 	return view
 }
 
-// fetchParts also returns a block up to which it has read them all.
-func (a Account) fetchParts(ctx context.Context, c *client.Client, d Draft) (unsaved *sales.Page, read protocol.Outcome, err error) {
-	if read, err = a.latest(ctx, c, d.patience()); err != nil {
-		return nil, read, err
-	}
-	unsaved, err = a.fetchSpendsTo(ctx, c, read.Height, d.patience(), protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
-		return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
-	})
-	return unsaved, read, err
-}
-
-// latest finds how far to read. A liar can use all of its patience, so the read has time of its own.
-func (a Account) latest(ctx context.Context, c *client.Client, patience time.Duration) (protocol.Outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	latest, err := c.Latest(ctx)
-	return latest, cmp.Or(err, a.Device.Learn(c.Roster()))
-}
-
-// fetchSpends reads what the table lacks of the statement since a time, and keeps the spends that are wanted.
-// It leaves the other lines to the next sync, which must report them. It returns any spends that could not be saved, since a device with a full disk still pays.
-func (a Account) fetchSpends(ctx context.Context, c *client.Client, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) (unsaved *sales.Page, _ error) {
-	latest, err := a.latest(ctx, c, patience)
-	if err != nil {
+// fetchSpends reads what the table lacks of the statement, from a time up to a height, and returns the spends that are wanted, even if it fails.
+// It leaves the other lines to the next sync, which must report them.
+func (a Account) fetchSpends(ctx context.Context, c *client.Client, top uint64, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) (found *sales.Found, err error) {
+	if err := a.Device.Learn(c.Roster()); err != nil {
 		return nil, err
 	}
-	return a.fetchSpendsTo(ctx, c, latest.Height, patience, made, wanted)
-}
-
-func (a Account) fetchSpendsTo(ctx context.Context, c *client.Client, top uint64, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) (unsaved *sales.Page, err error) {
 	known, unread := device.Peek(a.Device, func(t *sales.Table) sales.Statement { return t.Statement })
 	if unread != nil {
 		known = sales.Statement{Epoch: c.Roster().Epoch()}
 	}
-	span := sales.Gap{Top: top}
-	if made == 0 { // Another program made the reference. It has no date, and is not worth the whole history.
+	span, dated := sales.Gap{Top: top}, made != 0
+	if !dated { // Another program made the reference. It has no date, and is not worth the whole history.
 		made = known.Floor.At + 1
 	}
-	if known.HasSince(made) {
-		span.Since = known.Top
+	if found = new(sales.Found); known.HasSince(made) {
+		if span.Since = known.Top; dated {
+			found.Skipped = made
+		}
 	}
 	ctx, cancel := client.Patiently(ctx, patience)
 	defer cancel()
 	for more := true; more; {
 		var page sales.Page
 		if page, span.Cursor, err = c.Lines(ctx, a.Device, span); err != nil {
-			return unsaved, err
+			return found, err
 		} else if c.Roster().LossAcceptedSince(known.Epoch) {
-			return unsaved, protocol.RolledBack.Err()
+			return found, protocol.RolledBack.Err()
 		}
 		more = len(span.Cursor) > 0 && !slices.ContainsFunc(page.Lines, func(l protocol.Line) bool { return l.Confirmed < made })
-		if page = page.Spends(wanted); len(page.Lines) > 0 && a.edit(func(t *sales.Table) { t.KeepSpends(&page) }) != nil {
-			unsaved = cmp.Or(unsaved, &sales.Page{Stamp: page.Stamp})
-			unsaved.Lines = append(unsaved.Lines, page.Lines...)
+		if page = page.Spends(wanted); len(page.Lines) > 0 {
+			found.Stamp, found.Lines = page.Stamp, append(found.Lines, page.Lines...)
+			_ = a.edit(func(t *sales.Table) { t.Heed(&sales.Found{Page: page}) }) // a device with a full disk still pays
 		}
 	}
-	return unsaved, nil
+	return found, nil
 }
 
 // Tell has the payment of a single request confirmed, even on an account with one device, since another may be added.
@@ -160,9 +150,9 @@ func (a Account) Tell(ctx context.Context, c *client.Client, d Draft, paid *Paid
 	if !d.Single {
 		return nil
 	}
-	within, limit := client.Patiently, d.patience()
+	within, limit := client.Patiently, d.waits().Answer
 	if d.atCounter() { // A node goes on with a command whose sender has stopped waiting.
-		within, limit = context.WithTimeout, allAtCounter-min(d.waited, askAtCounter)
+		within, limit = context.WithTimeout, max(allAtCounter-d.waited, leastToTell)
 	}
 	var pause time.Duration
 	if d.paced {

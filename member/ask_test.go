@@ -17,6 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -25,9 +26,24 @@ func (w *world) household() {
 }
 
 func (w *world) payOver(nodes client.Transport, p *phone) error {
+	return w.payDraft(nodes, p, fixture.Must(p.Read(w.requests["q"].Text)))
+}
+
+func (w *world) payAnyway(nodes client.Transport, p *phone) error {
+	draft := fixture.Must(p.Read(w.requests["q"].Text))
+	draft.Anyway = true
+	return w.payDraft(nodes, p, draft)
+}
+
+func (w *world) payDraft(nodes client.Transport, p *phone, draft member.Draft) error {
 	inOrder := client.Options{Random: func(n int64) int64 { return n - 1 }}
-	_, err := p.Pay(w.Context(), client.New(w.live.Founding, nodes, inOrder), device.Name{Text: "hay"}, fixture.Must(p.Read(w.requests["q"].Text)))
+	_, err := p.Pay(w.Context(), client.New(w.live.Founding, nodes, inOrder), device.Name{Text: "hay"}, draft)
 	return err
+}
+
+// amongFirst reports whether a node is one of those that payOver calls first.
+func (w *world) amongFirst(n int, node protocol.Node) bool {
+	return slices.ContainsFunc(w.live.Founding.Committee().Nodes[:n], func(first protocol.Node) bool { return first.Key == node.Key })
 }
 
 // stalled nodes answer reads, and confirm nothing.
@@ -38,8 +54,15 @@ func (stalled) Submit(ctx context.Context, _ protocol.Node, _ []byte, _ uint32) 
 	return client.Reply{}, ctx.Err()
 }
 
+// A device that hears no node pays as it does with no signal. One that hears the committee, and gets no yes, asks its member.
 func TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly(t *testing.T) {
-	for network, delay := range map[string]time.Duration{"down": 0, "hanging": 700 * time.Millisecond, "slow": time.Second, "stalled": 1300 * time.Millisecond} {
+	for network, want := range map[string]struct {
+		delay time.Duration
+		code  protocol.Code
+	}{
+		"down": {0, protocol.OK}, "hanging": {700 * time.Millisecond, protocol.OK},
+		"slow": {5500 * time.Millisecond, protocol.Unavailable}, "stalled": {3700 * time.Millisecond, protocol.Unavailable},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t)
 			w.household()
@@ -51,8 +74,9 @@ func TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly(t *testing.T) {
 				return throttle.Sleep(ctx, map[string]time.Duration{"hanging": time.Hour, "slow": 600 * time.Millisecond}[network])
 			}}
 			began := time.Now()
-			require.NoError(t, w.payOver(stalled{nodes}, w.phones["phone"]), network)
-			require.Equal(t, delay, time.Since(began), network)
+			require.Equal(t, want.code, protocol.CodeOf(w.payOver(stalled{nodes}, w.phones["phone"])), network)
+			require.Equal(t, want.delay, time.Since(began), network)
+			require.NoError(t, w.payAnyway(stalled{nodes}, w.phones["phone"]), network)
 		})
 	}
 }
@@ -82,7 +106,9 @@ type boastful struct{ clienttest.Nodes }
 
 func (b boastful) Status(ctx context.Context, node protocol.Node, epoch uint32) (client.Status, error) {
 	status, err := b.Nodes.Status(ctx, node, epoch)
-	status.Health = `{"applied": 1000000}`
+	if b.Faulty(node) {
+		status.Health = `{"applied": 1000000}`
+	}
 	return status, err
 }
 
@@ -91,7 +117,13 @@ func TestALiarCannotUseUpTheTimeForAskingAboutARequest(t *testing.T) {
 		w := newWorld(t)
 		w.household()
 		w.plays("phone pays q online")
-		fixture.WantCode(t, w.payOver(boastful{clienttest.Nodes{Committee: w.live}}, w.phones["tablet"]), device.AlreadyPaid)
+		liars := func(n int) boastful {
+			return boastful{clienttest.Nodes{Committee: w.live, Faulty: func(node protocol.Node) bool { return w.amongFirst(n, node) }}}
+		}
+		fixture.WantCode(t, w.payOver(liars(7), w.phones["tablet"]), protocol.Unavailable)
+		began := time.Now()
+		fixture.WantCode(t, w.payOver(liars(2), w.phones["tablet"]), device.AlreadyPaid)
+		require.Zero(t, time.Since(began))
 	})
 }
 

@@ -25,20 +25,21 @@ type Draft struct {
 	// NoteCut says that the request has a longer note than its payment has room for. The member must be told.
 	NoteCut bool
 	Afar    bool // it came as a Link
-	// Patience, if set, is how long the payer waits for each answer. Otherwise only a link's payer waits much over a second in all.
+	// Patience, if set, is how long the payer waits for each answer. Otherwise it goes by whether the request is a link.
 	Patience time.Duration
 
-	// Anyway pays even if another device has pledged to pay the request, and has not been heard from since.
+	// Anyway pays a request that is not known to be paid, even if the device cannot make sure that no other is paying it.
 	Anyway bool
 
 	committee *client.Client   // that Ask was given
+	signal    bool             // Ask has found that the device has some
 	answered  bool             // Ask has had the committee's word,
 	read      protocol.Outcome // as of this block
 	pledges   bool             // by that word, the payment needs a pledge
 	paced     bool             // and is to be confirmed only after heavyPause
 	unheard   bool             // see Unheard
 	waited    time.Duration    // in Ask, and for the pledge
-	unsaved   *sales.Page      // what Ask found for Bill.Unsaved, which must last even if a caller replaces the Bill
+	found     *sales.Found     // what Ask has read for Bill.Found, which must last even if a caller replaces the Bill
 }
 
 // Read drafts the payment that a payto URI or a Link asks for. That of a standing request has its note and till as the reference. It needs no network.
@@ -100,6 +101,7 @@ type Paid struct {
 // Pay makes a payment once under a name. The same name and draft give the same answer again, and another draft fails with device.NameUsed.
 // With a client it first fetches any credit that the device lacks, as Client.Pay does. It also calls Ask, unless the caller has.
 // If the committee has answered that, Pay makes any pledge that is needed, and calls Tell. Otherwise, with nil, it never touches the network.
+// It fails with protocol.Pledged or protocol.Unavailable if the payment needs Draft.Anyway.
 func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d Draft) (paid Paid, err error) {
 	if d.Name = name; name.Text == "" {
 		return paid, protocol.Errorf(protocol.Malformed, "a payment needs a name")

@@ -62,7 +62,7 @@ func (d Draft) Payable(o Offer) (protocol.Amount, error) {
 	switch {
 	case o.Amount != 0 && d.Amount != 0 && (o.Amount > d.Amount || o.Amount < min(d.Amount, d.Most) && !o.Part || o.Amount < d.Amount && o.Unattended):
 		return 0, protocol.Errorf(protocol.BadAmount, "the request is for %s, not %s", d.Amount, o.Amount)
-	case o.Unattended && d.unheard && demand != Settled:
+	case o.Unattended && d.unheard && !d.Anyway && demand != Settled:
 		return 0, protocol.Errorf(protocol.Unavailable, "nothing was paid: another device may have paid this link, and the committee could not be asked; try again with signal")
 	case d.Charged > 0 && demand != Settled && (o.Amount == 0 || o.Unattended):
 		return 0, protocol.Errorf(AmountNeeded, "the stewards have paid this payee %s from your account since the bill was made, perhaps for this bill; "+

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -13,62 +14,108 @@ import (
 // Two devices that ask at the same moment both hear that a request is unpaid. So if the account has another device
 // that can pay, each first pledges to pay it, and the ledger gives the request to one at a time.
 
+// The check fails closed. A payment goes ahead only on the committee's yes, with no signal at all, or if the member says to pay anyway.
+
 // mostReads bounds how often a payer reads a request's payments again. Each of the account's other devices may pay a part first.
 const mostReads = 6
 
-var errUnpledged = protocol.Errorf(protocol.Unavailable, "nothing was paid: the committee has not said whether another device is paying this link; try again")
+var (
+	errPledged   = protocol.Errorf(protocol.Pledged, "nothing was paid: another of the account's devices has begun to pay this request; sync that device, and see whether it has paid")
+	errUnchecked = protocol.Errorf(protocol.Unavailable, "nothing was paid: the committee has not said whether another device is paying this request; try again")
+	errTooOld    = protocol.Errorf(protocol.Unavailable, "nothing was paid: this request is older than the payments that the device keeps, so only the committee can say whether it is paid; try again with signal")
+)
 
 // A pledger saves one payment.
 type pledger struct {
 	Account
 	draft *Draft
 	sent  *protocol.Pledge // the last that the ledger may have taken
-	done  bool             // it needs no further pledge
+	done  bool             // the payment may go ahead
+	tried bool             // it did not fit at first
 }
 
 // save pledges only for a payment that the device would make, and as late as it can.
 func (p *pledger) save(ctx context.Context) (device.Paid, error) {
-	d := p.draft
+	d, fetched := p.draft, p.tried
+	p.tried = true
 	for reads := 1; ; reads++ {
-		if d.Unsaved = d.unsaved; p.done || !d.pledges {
+		if d.Found = d.found; p.done || !d.Single {
+			return p.Device.Pay(d.Bill)
+		}
+		askAgain := fetched && reads == 1 && !d.answered && d.committee != nil // the credit may have come over a line that Ask took for dead
+		if !askAgain && !d.pledges && d.doubt() == nil {
 			return p.Device.Pay(d.Bill)
 		} else if paid, err := p.Device.Rehearse(d.Bill); err != device.ErrWouldPay {
 			return paid, err
 		}
-		verdict := p.pledge(ctx)
-		if verdict.Code == protocol.StaleRequest && reads < mostReads { // another device has paid, or has given up
-			if p.Ask(ctx, d.committee, d) {
-				continue
-			}
-			verdict.Code = protocol.Pledged
+		doubt := d.doubt()
+		if d.pledges {
+			verdict := p.pledge(ctx)
+			doubt, askAgain = doubtOf(verdict), verdict == protocol.StaleRequest && reads < mostReads // another device has paid, or has given up
 		}
-		switch unheard := verdict.Code == protocol.Unavailable || verdict.Code == protocol.StaleRequest; {
-		case d.Anyway:
-		case verdict.Code == protocol.Pledged:
-			return device.Paid{}, protocol.Errorf(protocol.Pledged, "nothing was paid: another of the account's devices has begun to pay this request; sync that device, and see whether it has paid")
-		case unheard && d.Afar: // At a counter, silence counts as no signal.
-			return device.Paid{}, errUnpledged
+		if askAgain {
+			d.Patience = d.patienceAfter(fetched)
+			p.Ask(ctx, d.committee, d)
+		} else if p.done = doubt == nil || d.Anyway; !p.done {
+			return device.Paid{}, cmp.Or(ctx.Err(), doubt)
 		}
-		p.done = true // Any other refusal is about the device, whose grant is still good.
 	}
 }
 
-// pledge waits a while for a device that holds the request, since that will usually have paid in a moment.
-func (p *pledger) pledge(ctx context.Context) (verdict protocol.Result) {
+// patienceAfter lets a payer who has just been answered about credit wait as long about the request.
+func (d Draft) patienceAfter(fetched bool) time.Duration {
+	if fetched && d.atCounter() {
+		return answerAtCounter
+	}
+	return d.Patience
+}
+
+// doubt says why what Ask has learnt is not enough to pay on.
+func (d Draft) doubt() error {
+	switch {
+	case d.answered:
+		return nil
+	case d.signal:
+		return errUnchecked
+	case d.Dropped:
+		return errTooOld
+	}
+	return nil
+}
+
+// doubtOf says why the verdict on a pledge is not enough to pay on.
+func doubtOf(verdict protocol.Code) error {
+	switch verdict {
+	case protocol.OK:
+		return nil
+	case protocol.Pledged:
+		return errPledged
+	case protocol.Unavailable, protocol.StaleRequest:
+		return errUnchecked
+	}
+	return protocol.Errorf(protocol.Unavailable, "nothing was paid: the committee would not make sure that no other device pays this request (%s); sync, and try again", verdict)
+}
+
+// pledge waits a while for a device that holds the request, since that will usually have paid in a moment, and for a budget to be regained.
+func (p *pledger) pledge(ctx context.Context) (verdict protocol.Code) {
 	d, began := p.draft, time.Now()
 	defer func() { d.waited += time.Since(began) }()
 	status, _ := p.Device.Status() // paying meets the same error
 	pledge := protocol.Pledge{To: d.To, Ref: sales.FirstRef(d.Ref), After: status.Saved, Height: d.read.Height, Time: d.read.Time}
-	ctx, cancel := context.WithTimeout(ctx, d.patience())
+	patience := d.waits().Answer
+	if d.paced {
+		patience += heavyPause
+	}
+	ctx, cancel := context.WithTimeout(d.paceOf(ctx), patience)
 	defer cancel()
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
-		now := d.committee.Pledge(ctx, p.Device, pledge)
-		if now.Code == protocol.OK || now.Code == protocol.Unavailable {
+		now := d.committee.Pledge(ctx, p.Device, pledge).Code
+		if now == protocol.OK || now == protocol.Unavailable {
 			p.sent = &pledge
 		}
-		if now.Code == protocol.Unavailable && verdict.Code == protocol.Pledged {
+		if now == protocol.Unavailable && verdict != protocol.OK {
 			return verdict
-		} else if verdict = now; verdict.Code != protocol.Pledged {
+		} else if verdict = now; verdict != protocol.Pledged && verdict != protocol.OverBudget {
 			return verdict
 		} else if sleep(ctx, nil, pause); ctx.Err() != nil {
 			return verdict
@@ -81,7 +128,7 @@ func (p *pledger) withdraw(ctx context.Context) {
 	if p.sent == nil {
 		return
 	}
-	ctx, cancel := client.Patiently(context.WithoutCancel(ctx), p.draft.patience())
+	ctx, cancel := client.Patiently(p.draft.paceOf(context.WithoutCancel(ctx)), p.draft.waits().Quiet)
 	defer cancel()
 	// The same pledge may stand for a payment that another program has made on this device.
 	if status, err := p.Device.Status(); err == nil && p.draft.committee.Confirm(ctx, p.Device, status.Saved, 0) == nil {

@@ -178,8 +178,9 @@ func TestAPaymentThatIsCalledOffFreesItsRequest(t *testing.T) {
 	})
 }
 
-func TestAPledgeWhoseRepliesAreLostPaysAtACounterButNotALink(t *testing.T) {
-	for form, want := range map[string][]protocol.Code{"requests": {protocol.OK, device.AlreadyPaid}, "bills": {protocol.Unavailable, protocol.OK}} {
+func TestAPledgeWhoseRepliesAreLostPaysNothingAndFreesItsRequest(t *testing.T) {
+	want := []protocol.Code{protocol.Unavailable, protocol.OK}
+	for _, form := range []string{"requests", "bills"} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t)
 			w.household()

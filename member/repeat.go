@@ -47,14 +47,14 @@ func periodCovered(s *sales.Standing, now protocol.Time) protocol.Time {
 	return protocol.TimeOf(since)
 }
 
-// paidLike returns the account's last payment since a time that has an order's note or its amount. It passes over one device's.
+// paidLike returns the account's last payment since a time that has an order's note or its amount. It passes over one device's, unless the table may have dropped them.
 func paidLike(t *sales.Table, s *sales.Standing, since protocol.Time, but protocol.DeviceID) *sales.Payment {
 	if since == 0 {
 		return nil
 	}
 	return t.LastPaid(s.To, since, func(p *sales.Payment) bool {
 		forebear := p.Spend.Device == s.Legacy.Device
-		if p.Refund || p.Spend.Device == but || forebear && p.Spend.Seq <= s.Legacy.Seq {
+		if p.Refund || p.Spend.Device == but && p.Made > t.Floor.At || forebear && p.Spend.Seq <= s.Legacy.Seq {
 			return false
 		} else if s.Ref != "" && strings.EqualFold(p.Note, s.Ref) {
 			return true

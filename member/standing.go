@@ -246,7 +246,7 @@ type Instalment struct {
 	try         sales.Try
 	triedBefore bool
 	wary        protocol.Time // the order's, unless it has looked already
-	unsaved     *sales.Page   // what it then found, and had no room for
+	found       *sales.Found  // what it then found
 }
 
 // AfterSync pays the standing orders that a sync has shown to be due, and has those payments confirmed. It adds what it learns to the
@@ -343,8 +343,14 @@ func (a Account) PayStanding(ctx context.Context, c *client.Client) (paid []Inst
 }
 
 // fetchLike reads the payments that an order's first may repeat.
-func (a Account) fetchLike(ctx context.Context, c *client.Client, one *Instalment) (err error) {
-	one.unsaved, err = a.fetchSpends(ctx, c, stepPatience, one.wary, func(e protocol.Entry) bool { return e.To == one.To })
+func (a Account) fetchLike(ctx context.Context, c *client.Client, one *Instalment) error {
+	asking, cancel := context.WithTimeout(ctx, stepPatience)
+	defer cancel()
+	now, err := c.Current(asking)
+	if err != nil {
+		return err
+	}
+	one.found, err = a.fetchSpends(ctx, c, now.Height, stepPatience, one.wary, func(e protocol.Entry) bool { return e.To == one.To })
 	return err
 }
 
@@ -389,9 +395,10 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 		}
 		var bills []device.Bill
 		var waitsFor protocol.Code
+		var outdated bool
 		refusal = ifNext(func(t *sales.Table, s *sales.Standing) {
 			but := t.Device
-			if t.KeepSpends(one.unsaved); t.SkipPaid(s) {
+			if outdated = !t.Heed(one.found); outdated || t.SkipPaid(s) {
 				return
 			} else if s.Legacy.Device != 0 { // The member may have paid by hand meanwhile.
 				but = 0
@@ -402,6 +409,9 @@ func (a Account) payInstalment(one *Instalment, lastTry bool) (refusal error) {
 				waitsFor = device.SeemsRepeated
 			}
 		})
+		if outdated {
+			refusal = errUnchecked // the next sync looks again
+		}
 		if refusal != nil || bills == nil {
 			return
 		} else if refusal = protocol.Errorf(waitsFor, "the order must be reviewed"); waitsFor == protocol.OK {

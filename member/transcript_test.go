@@ -52,6 +52,7 @@ type world struct {
 	*testing.T
 	live, backup *ledgertest.Committee
 	backedUp     bool
+	newWindow    int // of each device that is added
 
 	accounts map[string]protocol.AccountID
 	phones   map[string]*phone
@@ -113,7 +114,7 @@ func (w *world) config(p *phone) device.Config {
 }
 
 func (w *world) add(account, name string, n client.NewDevice) *phone {
-	id, p := device.Identity{Key: ledgertest.NewKey(), Account: w.accounts[account]}, &phone{memory: new(device.Memory)}
+	id, p := device.Identity{Key: ledgertest.NewKey(), Account: w.accounts[account]}, &phone{memory: new(device.Memory), window: w.newWindow}
 	id.Device = w.order(n.Action(id.Account, protocol.PublicKeyOf(id.Key))).Device
 	p.Device, w.phones[name] = fixture.Must(device.Create(p.memory, w.config(p), id)), p
 	return p

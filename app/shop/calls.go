@@ -133,6 +133,7 @@ func (s *Service) pay(c *call) (_ any, err error) {
 		Request string              `json:"request"`
 		Amount  protocol.Amount     `json:"amount"`
 		Ref     string              `json:"ref"`
+		Anyway  bool                `json:"anyway"`
 	}
 	if err := c.read(maxBody, &in); err != nil {
 		return nil, err
@@ -146,7 +147,7 @@ func (s *Service) pay(c *call) (_ any, err error) {
 	if err := cmp.Or(member.CheckID(in.ID), err); err != nil {
 		return nil, err
 	}
-	if !draft.Afar {
+	if draft.Anyway = in.Anyway; !draft.Afar {
 		draft.Patience = requestPatience
 	}
 	s.own.Ask(c.Context(), s.Client, &draft)

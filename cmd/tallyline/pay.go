@@ -27,8 +27,9 @@ func payCommand() *cobra.Command {
 		Long: `Pay from this device's grant, and show the receipt. It uses the network only with
 --name, with --fetch if the payment does not fit, or for a request that is to be paid
 once: if there is signal, it makes sure that no other device pays that too, and has
-the payment confirmed at once. It spends about two seconds on that at most,
-unless the request is a link, or you give --timeout without --fetch or --name.
+the payment confirmed at once. If nodes are in reach but the committee does not
+answer, nothing is paid unless you add --anyway. With no signal, it pays within a
+second, unless the request is a link, or you give --timeout without --fetch or --name.
 
 The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.
@@ -53,8 +54,8 @@ only if the rows add up to that; a file that could be read in two ways needs it.
 	// --part lets several devices share a bill that none can pay alone. It is off so that no bill is underpaid by mistake. Turn it
 	// on when the grant is too small and there is no signal (journal/fewer-cases.md, "Parts").
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
-	// --anyway is for a request that is held by a device which cannot sync. It is off because that device may have paid (journal/paying-once.md).
-	anyway := cmd.Flags().Bool("anyway", false, "pay a request even if another of the account's devices has begun to")
+	// --anyway is for a request that is held by a device which cannot sync, or for a committee that cannot answer. It is off because another device may have paid (journal/paying-once.md).
+	anyway := cmd.Flags().Bool("anyway", false, "pay a request without making sure that no other device has")
 	cmd.Flags().String("name", "", "pay only if the committee says that the account has this `NAME`; it needs signal")
 	payer := payFlags(cmd)
 	file := cmd.Flags().String("batch", "", "pay each row of this CSV `FILE`")
@@ -256,7 +257,7 @@ func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Dr
 		}
 		return saved.Fetched, err
 	})
-	if code := protocol.CodeOf(err); code == protocol.Pledged || code == protocol.Unavailable && saved.ID == "" && bill.Afar {
+	if code := protocol.CodeOf(err); code == protocol.Pledged || code == protocol.Unavailable && saved.ID == "" && bill.Single && !bill.Anyway {
 		err = cli.Errorf(code, "%v; if you are sure that no other device has paid, add --anyway", err)
 	}
 	if err != nil && saved.ID != "" {

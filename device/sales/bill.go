@@ -259,15 +259,18 @@ type Unpaid struct {
 	// Charged is what the stewards have paid the payee from the account since the bill was made, for sales that the
 	// device cannot identify. The bill may be one of those, so it is then Unsure.
 	Charged protocol.Amount
+	// Dropped says that the table has no part of the bill, and may have dropped a payment of this request.
+	Dropped bool
 }
 
 // Unpaid looks for earlier payments towards the request that an entry would answer. made is that request's date, or 0.
 // It also returns what would be owed after the entry.
 func (t *Table) Unpaid(e protocol.Entry, made protocol.Time) (u Unpaid, owed protocol.Amount) {
 	first, due, round := splitRef(e.Ref)
-	parts := sinceRound(round, t.partsOf(e.To, first))
+	known := t.partsOf(e.To, first)
+	parts, since := sinceRound(round, known), max(made, protocol.Time(BilledSince(first)*1000))
 	all, old := tally(parts, due), due > 0 && made != 0 && t.Now > made.Add(ShowWithin)
-	u = Unpaid{Earlier: all.Paid, Most: protocol.MaxAmount}
+	u = Unpaid{Earlier: all.Paid, Most: protocol.MaxAmount, Dropped: len(known) == 0 && 0 < since && since <= t.Floor.At}
 	if due > 0 {
 		_, u.Charged = t.chargedFor(e.To, first)
 	}

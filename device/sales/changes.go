@@ -18,6 +18,7 @@ type changes struct {
 	undone   []protocol.ActionKind
 	loss     protocol.Code // as in Loss
 	last     Place
+	silent   bool // the rows that are being filed have been told of before
 }
 
 type billChange struct {
@@ -46,7 +47,7 @@ func (t *Table) note(old *Sale, was Verdict, s *Sale, is Verdict) {
 		}
 	}
 	bill := t.noteBill(t.claimedBy(row))
-	if t.EventsSince == 0 || !row.Has(Shown) && row.settledAt() < t.EventsSince {
+	if t.EventsSince == 0 || t.news.silent || !row.Has(Shown) && row.settledAt() < t.EventsSince {
 		return
 	} else if bill != "" && (row.Kind == protocol.MovedByRecouping || is.Why == wasMadeGood) {
 		return // the line that made it good is the bill's news, and then its own

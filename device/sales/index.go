@@ -18,6 +18,7 @@ const (
 	theOverdue    = 'C' // what the last events said of standing orders
 	theUnseenLoss = 'D'
 	theWithheld   = 'E' // the facts of events that wait for the rest of their bills
+	theKept       = 'K' // how many rows take no room in the window
 	theOverpaid   = 'P' // by payee and FirstRef, until the member has been told
 	theWitness    = 'W'
 	theIssued     = 'd' // by FirstRef
@@ -31,6 +32,7 @@ const (
 	theRivals     = 'v'
 	theOutbox     = 'y' // by Place
 
+	byRefunded  = 'R' // the FirstRef of a named bill, by each of its payments that has a refund
 	byBill      = 'b' // the payee and the FirstRef; the bill's own row has no more than that
 	survivors   = 'c' // the Facts of the events that a loss of rows has left
 	byOriginal  = 'f' // refunds, by the spend that they pay back
@@ -185,8 +187,9 @@ func (t *Table) entries(s *Sale, v Verdict) (e [8]entry) {
 func (t *Table) file(old *Sale, was Verdict, s *Sale, is Verdict) {
 	t.note(old, was, s, is)
 	t.charges.known = t.charges.known && !isCharge(cmp.Or(s, old))
-	before := t.entries(old, was)
-	for i, e := range t.entries(s, is) {
+	before, after := t.entries(old, was), t.entries(s, is)
+	t.movePlace(before[0].key, after[0].key)
+	for i, e := range after {
 		moved := !bytes.Equal(e.key, before[i].key)
 		if moved && before[i].key != nil {
 			t.store.Delete(before[i].key)

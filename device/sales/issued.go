@@ -151,12 +151,28 @@ func (t *Table) fileIssued(b *Issued) {
 	t.billsSince = min(cmp.Or(t.billsSince, notYet), b.earliestPaid())
 	if t.write(issuedKey(b.Ref), b.walk); b.ID != b.Ref {
 		t.store.Put(billNameKey(b.ID), []byte(b.Ref))
+		t.indexRefunded(b)
 	}
 	if b.State.Unpaid() {
 		t.store.Put(b.unpaidKey(), nil)
 	} else {
 		t.store.Delete(b.unpaidKey())
 	}
+}
+
+// indexRefunded lets a refund's line find its bill, after the rows of both payments have left the window.
+func (t *Table) indexRefunded(b *Issued) {
+	for _, p := range b.Payments {
+		if p.Refunded == 0 || p.From == nil || b.ID == b.Ref {
+			continue
+		} else if id, err := protocol.ParseSpend(withoutAlias(p.ID)); err == nil {
+			t.store.Put(refundedKey(id, *p.From), []byte(b.Ref))
+		}
+	}
+}
+
+func refundedKey(id protocol.SpendID, from protocol.AccountID) []byte {
+	return keyOf(byRefunded, uint64(id.Device), id.Seq, uint64(from))
 }
 
 // Issued finds a bill by its ID or its Ref, and adds it up. It returns nil if there is none.
@@ -176,7 +192,9 @@ func (t *Table) Cancel(id string) *Issued {
 		t.Version, b.cancelled = t.Version+1, true
 		t.fileIssued(b)
 		t.news.bills = append(t.news.bills, b.Ref)
-		t.store.Put(forgetBillKey(t.bill(t.Account, b.Ref), t.Account, b.Ref), nil) // it may have been passed over
+		place := forgetBillKey(t.bill(t.Account, b.Ref), t.Account, b.Ref) // it may have been passed over
+		t.movePlace(place, nil)
+		t.store.Put(place, nil)
 	}
 	return t.Issued(id)
 }

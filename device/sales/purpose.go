@@ -32,7 +32,9 @@ func (t *Table) PurposeOf(line *protocol.Line) Purpose {
 		return p
 	}
 	if line.Refund != (protocol.SpendID{}) {
-		payee, ref = line.From, ""
+		if payee, ref = line.From, ""; payee == t.Account {
+			ref = string(t.store.Get(refundedKey(line.Refund, line.To)))
+		}
 		for s := range t.under(spendKey(byNumber, line.Refund)...) {
 			if s.Kind == protocol.MovedBySpend && s.Has(Listed) && s.From == line.To && s.To == line.From {
 				ref = s.Ref

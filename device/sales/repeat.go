@@ -35,8 +35,8 @@ func (t *Table) lastPaid(to protocol.AccountID, since, dated protocol.Time, pass
 			s = cmp.Or(spend, s)
 		}
 		if v := t.judge(s); s.Kind == protocol.MovedBySpend && !v.Hidden && v.Progress != Refused && t.madeAt(s) >= since {
-			if p := t.describe(s, v); passes(p) {
-				p.Made = t.madeAt(s)
+			p := t.describe(s, v)
+			if p.Made = t.madeAt(s); passes(p) {
 				last, since = p, p.Made+1
 			}
 		}

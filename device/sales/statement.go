@@ -244,32 +244,6 @@ func (t *Table) fill(g *Gap, p Page) []PaidBill {
 	return t.list(p, first)
 }
 
-// Spends returns the page with only some of its spends, and with any line that has made a sale good from its payer, since that stands for a spend.
-func (p Page) Spends(wanted func(protocol.Entry) bool) Page {
-	p.Lines = slices.DeleteFunc(slices.Clone(p.Lines), func(l protocol.Line) bool {
-		s := saleOf(&l, p.Stamp.Epoch)
-		return !isCharge(&s) && (s.Kind != protocol.MovedBySpend || !wanted(s.Entry))
-	})
-	return p
-}
-
-// KeepSpends keeps such a page, unless it is nil. A spend can safely be listed again, and no other line can.
-func (t *Table) KeepSpends(p *Page) {
-	if p == nil || len(p.Lines) == 0 || !t.Roster.OnPath(p.Stamp) {
-		return
-	}
-	spends := Page{Stamp: p.Stamp, Names: p.Names}
-	for _, line := range p.Lines {
-		if s := saleOf(&line, p.Stamp.Epoch); !isCharge(&s) {
-			spends.Lines = append(spends.Lines, line)
-		} else if s.From == t.Account {
-			t.hearCharge(&s)
-		}
-	}
-	t.last += uint64(len(spends.Lines))
-	t.list(spends, t.last)
-}
-
 // list records that the statement has some lines. New rows are numbered downwards from first.
 func (t *Table) list(p Page, first uint64) (paid []PaidBill) {
 	if t.DropLines {

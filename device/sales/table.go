@@ -54,8 +54,9 @@ type Table struct {
 	buffer []byte
 	room   [2][160]byte // for opened and buffer to begin with, since a sync makes dozens of small transactions
 
-	audience protocol.Audience // see ownAudience
-	charges  charges
+	audience  protocol.Audience // see ownAudience
+	charges   charges
+	newlyKept int // see inWindow
 }
 
 // A Reach says how far a table has got. Its device notes that elsewhere, and so can tell what a damaged table may have forgotten.
@@ -166,6 +167,7 @@ func (t *Table) Touch() { t.opened = nil }
 // Close ends the work.
 func (t *Table) Close() {
 	t.tell()
+	t.saveKept()
 	if !t.recounted && !bytes.Equal(codec.Append(t.buffer[:0], t.head.walk), t.opened) { // Work that only reads must need no room on the disk.
 		t.recount()
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // The table keeps every payment for as long as its receipt could pass for good, and older ones while it has
-// fewer rows than its Window. It never drops a receipt that is open or refused, nor a part of a bill that is open.
+// fewer rows than its Window. It never drops a receipt that is open or refused, nor a part of a bill that is open or that the device has paid towards.
 
 // expired reports whether every grant from before a certified time has expired. A receipt needs a grant from before its spend was confirmed.
 func (t *Table) expired(at protocol.Time) bool {
@@ -32,20 +32,20 @@ func (t *Table) Tidy() {
 	}
 	for key := range t.store.Ascend(ordered.Prefix([]byte{toForget})) {
 		at, rest := firstNumber(bytes.Clone(key))
-		if work == 0 || t.rows <= t.Window || !t.expired(protocol.Time(at)) {
+		if work == 0 || t.rows <= t.Window || !t.expired(protocol.Time(at)) || t.inWindow() <= t.Window {
 			break
 		}
 		if rest[0] == 0 && t.awaitsOriginal(rest) {
 			break
 		}
-		if t.store.Delete(key); rest[0] == 0 {
+		if t.passOver(key); rest[0] == 0 {
 			t.forget(t.indexed(rest))
 		} else if to, ref := splitBillKey(rest[2:]); t.glance(to, ref).parts == 0 && !t.awaits(ref) { // or else it goes with them
 			t.forgetBill(to, ref)
 		}
 		work--
 	}
-	for n := len(t.Gaps); n > 0 && t.rows >= t.Window && t.expired(t.Gaps[n-1].reached.At) && !t.follows(t.Gaps[n-1].reached.At); n-- {
+	for n := len(t.Gaps); n > 0 && t.rows >= t.Window && t.expired(t.Gaps[n-1].reached.At) && !t.follows(t.Gaps[n-1].reached.At) && t.inWindow() >= t.Window; n-- {
 		for _, s := range slices.Collect(t.unlisted("", func(*protocol.Entry) bool { return true })) {
 			if s.Answer.Fate == Paid { // the gap may have it
 				t.add(s)
@@ -85,18 +85,19 @@ func (t *Table) forget(s *Sale) {
 				return
 			}
 		}
-	} else if s.billed() && s.Device == t.Device {
-		return // or the device could pay the same request again
 	} else if s.billed() && NamesTill(ref) && !t.judge(s).Hidden {
 		all = slices.Collect(t.billed(s.To, ref))
 		for _, part := range all { // this look does for all that are due
 			if t.expired(part.settledAt()) {
-				t.store.Delete(part.in(toForget, uint64(part.settledAt()), 0))
+				t.passOver(part.in(toForget, uint64(part.settledAt()), 0))
 			}
 		}
-		if open := t.openBill(s.To, ref, t.glance(s.To, ref)); open.Due+open.Excess > 0 {
+		if open := t.openBill(s.To, ref, t.glance(s.To, ref)); open.Due+open.Excess > 0 || s.To == t.Account && t.awaits(ref) {
 			return
 		}
+	}
+	if s.billed() && slices.ContainsFunc(all, func(s *Sale) bool { return s.Device == t.Device }) {
+		return // or the device could pay the same request again
 	}
 	for _, part := range all {
 		for r := range t.under(spendKey(byOriginal, part.SpendID)...) {
@@ -126,6 +127,7 @@ func (t *Table) forgetBill(to protocol.AccountID, ref string) {
 	var b bill
 	if key := billKey(to, ref); t.read(key, b.walk) {
 		t.store.Delete(key)
+		t.movePlace(forgetBillKey(b, to, ref), nil)
 		t.store.Delete(forgetBillKey(b, to, ref))
 		t.rows--
 	}
