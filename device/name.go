@@ -116,8 +116,14 @@ func (d *Device) Release(name Name) error {
 // keepReceipt has LastReceipt go on giving that of a request's payment. It is confirmed at once, and so cannot be made again, but its till may have no signal.
 func (d *Device) keepReceipt(a answer) {
 	if e := d.log.entry(a.Seq); e != nil && a.Seq <= d.Confirmed && sales.NamesTill(e.Ref) {
-		d.keepAnswer(Name{Text: fmt.Sprint("receipt ", a.Seq%newestNames), Brief: true}, &a)
+		d.keepAnswer(Name{Text: fmt.Sprint("\x00receipt ", a.Seq%newestNames), Brief: true}, &a) // no member can choose that name
 	}
+}
+
+// wasAReceipts reports whether releases up to 4.0.0 kept such receipts under a name, in place of any payment that the member had made under it.
+func (n Name) wasAReceipts() bool {
+	digit, found := strings.CutPrefix(n.Text, "receipt ")
+	return found && !n.Brief && len(digit) == 1 && "0" <= digit && digit <= "4"
 }
 
 // named returns nil if no payment has a name.
@@ -144,7 +150,9 @@ func (d *Device) namedExactly(name Name) (a *answer, err error) {
 	}
 	hash := name.hash()
 	used := !name.Brief && (slices.Contains(d.usedNames, name.anyCase()) || slices.Contains(d.oldNames, name.fingerprint()))
-	if a = d.answers[hash]; a != nil || !d.namesMoved && !used {
+	if name.wasAReceipts() && !used {
+		return nil, nil
+	} else if a = d.answers[hash]; a != nil || !d.namesMoved && !used {
 		return a, nil
 	}
 	var memo []byte

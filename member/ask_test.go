@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -129,16 +130,21 @@ func TestALiarCannotUseUpTheTimeForAskingAboutARequest(t *testing.T) {
 
 // Each payment has a client of its own, as it has on the command line.
 func TestLong_ConfirmingEachPaymentAtOnceStopsShortOfTheBudget(t *testing.T) {
-	synctest.Test(t, confirmPastHalfTheBudget)
+	for _, rules := range []int{4, protocol.NewestRules} {
+		synctest.Test(t, func(t *testing.T) { confirmPastHalfTheBudget(t, rules) })
+	}
 }
 
-func confirmPastHalfTheBudget(t *testing.T) {
+func confirmPastHalfTheBudget(t *testing.T, rules int) {
 	const budget, overhead, perSecond = 2 << 20, 128, 128 // as docs/protocol.md has them
 	w := newWorld(t)
-	w.backedUp = true
-	w.plays("open shop 100.00 till", "open ana 10000.00 phone tablet")
+	w.plays(fmt.Sprint("rules ", rules), "open shop 100.00 till", "open ana 10000.00 phone tablet")
 	phone, used := w.phones["phone"], new(atomic.Int64)
-	nodes := clienttest.Nodes{Committee: w.live, Overhear: func(command []byte) { used.Add(int64(len(command)) + overhead) }}
+	nodes := clienttest.Nodes{Committee: w.live, Overhear: func(command []byte) {
+		if rules < 5 || fixture.Must(protocol.DecodeCommand(w.live.Founding.Ledger, command)).Pledge == nil { // or else the account pays for it
+			used.Add(int64(len(command)) + overhead)
+		}
+	}}
 	newClient := func() *client.Client { return client.New(w.live.Founding, nodes, client.Options{Patience: time.Hour}) }
 	fixture.Must(newClient().Sync(t.Context(), phone.Device, 1000_00))
 	for used.Load() < budget/2-30_000 {
@@ -161,6 +167,11 @@ func confirmPastHalfTheBudget(t *testing.T) {
 	}
 	require.Greater(t, used.Load(), int64(budget/2-5000), "it must not be slowed early") // the first syncs are not counted
 	for _, form := range []string{"requests", "bills"} {
+		if rules < 5 { // The ledger takes no pledge, and its clock stands still here, so it regains no budget.
+			w.plays("till " + form + " 0.01 as q")
+			fixture.WantCode(t, w.payOver(nodes, phone), protocol.Unavailable)
+			continue
+		}
 		took, sent := pay(form)
 		require.Equal(t, 4*time.Second, took)
 		require.Less(t, sent, int64(4*perSecond))

@@ -7,7 +7,6 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -100,8 +99,10 @@ func doubtOf(verdict protocol.Code) error {
 func (p *pledger) pledge(ctx context.Context) (verdict protocol.Code) {
 	d, began := p.draft, time.Now()
 	defer func() { d.waited += time.Since(began) }()
-	status, _ := p.Device.Status() // paying meets the same error
-	pledge := protocol.Pledge{To: d.To, Ref: sales.FirstRef(d.Ref), After: status.Saved, Height: d.read.Height, Time: d.read.Time}
+	pledge, err := p.Device.Pledge(d.Bill, d.Most, d.read)
+	if err != nil {
+		return protocol.Unavailable
+	}
 	patience := d.waits().Answer
 	if d.paced {
 		patience += heavyPause

@@ -125,6 +125,20 @@ func TestAPaymentThatIsPledgedAndNotHandedOverHoldsItsRequest(t *testing.T) {
 	})
 }
 
+func TestAPartThatIsPledgedAndNotHandedOverLeavesTheRestFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.household()
+		part := w.asked("phone", w.onlyPledges())
+		part.Amount = 4_00
+		paid := fixture.Must(w.phones["phone"].Pay(t.Context(), nil, step{}.name(), part))
+		fixture.WantCode(t, w.payAsked("tablet", w.asked("tablet", w.nodes())), protocol.Pledged)
+		w.receipts["r"] = fixture.Must(device.ParseReceipt(paid.Receipt))
+		require.Empty(t, w.plays("till takes r for q as rest", "tablet pays rest online"))
+		require.Equal(t, "9.00", w.plays("phone syncs", "balance shop"))
+	})
+}
+
 // killedAfterPledging leaves the phone's pledge in the ledger, and no payment on the phone.
 func (w *world) killedAfterPledging() {
 	w.household()

@@ -40,17 +40,14 @@ func (both *twins) play(s step) (said string) {
 	if p := both.tiny.phones[s[0]]; p != nil && fixture.Must(p.Device.Statement()).Floor.At != 0 {
 		switch {
 		case s[1] == "pays" && !slices.Contains(s, "online") && said == string(protocol.Unavailable),
-			s[1] == "refunds" && said == string(device.NoReceipt):
+			s[1] == "refunds" && said == string(device.NoReceipt), s[1] == "takes" && said == "already_received":
 			return said
 		case (s[1] == "lists" || s[1] == "shows") && !slices.Contains(s, "online"): // these say what the table has
 			return said
 		}
 	}
-	want := both.endless.play(s)
-	if s[1] == "takes" && said == "already_received" && strings.HasPrefix(want, "doubted") { // An old receipt buys no goods either way.
-		return said
-	}
-	require.Equal(both.tiny, want, said, strings.Join(both.told, "\n"))
+	// Bills that are paid at once come in the order of their random references.
+	require.ElementsMatch(both.tiny, strings.Split(both.endless.play(s)+" ", "bill "), strings.Split(said+" ", "bill "), strings.Join(both.told, "\n"))
 	return said
 }
 
