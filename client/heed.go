@@ -8,50 +8,55 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// heedOrders cuts a grant that is above what the account now allows, if a job has read that. The answer to a refill
-// does so too, but gives no advice while refills are stopped. If this fails, the next read tries again.
-func (c *Client) heedOrders(ctx context.Context, x *exchange) {
+// heedOrders ends any use of signal. It has the device obey what a job has read of its account, and get
+// advice on a grant that it has heard of only in passing. If this fails, the next use tries again.
+func (c *Client) heedOrders(ctx context.Context, x *exchange, failure error) {
 	d, account := x.device, cmp.Or(x.Account, x.glimpse)
+	if x.offered && failure == nil {
+		if status, err := d.Status(); err == nil && status.Unadvised && status.Stopped == protocol.OK {
+			_, _ = x.sync(0, nil)
+			return
+		}
+	}
 	self, _ := DeviceIn(account, d.Identity().Device)
-	if self.Escrow == 0 || x.dropped {
+	if self.Escrow == 0 || x.dropped || !refillsStopped(account, self) && (x.Refilled || !self.CapPending()) {
 		return
 	}
-	stopped := account.Paused || account.Suspended || account.Closed || self.Barred != protocol.OK
-	if !stopped && (x.Refilled || !self.CapPending()) {
-		return
-	} else if status, err := d.Status(); err != nil || status.Remaining == 0 {
+	capLeft := self.Cap
+	if self.Cap < protocol.MaxAmount {
+		if read, err := c.ReaderOf(d).CapLeft(ctx, account, self); err == nil {
+			capLeft = read
+		}
+	}
+	bound := boundIn(account, self, x.epoch, capLeft)
+	if bound.Most >= self.Escrow || d.Obey(bound) != nil {
 		return
 	}
-	most, why := c.mostToCarry(ctx, d, account, self)
-	if most >= self.Escrow {
+	status, err := d.Status()
+	if err != nil || status.Unreleased == 0 {
 		return
 	}
-	spare, err := d.CutTo(self.Tip, most, why)
-	if err != nil || spare == 0 {
-		return
-	}
-	x.Synced.Remaining = max(0, x.Synced.Remaining-spare)
+	x.Synced.Remaining = min(x.Synced.Remaining, status.Remaining)
 	if _, _, err := x.handOver(d.Report); err == nil && x.Account != nil { // or else the release goes with the next sync
 		_, _ = x.update(nil, nil, true)
 	}
 }
 
-// mostToCarry returns how much of a device's escrow its cap, the account's limit and its closing allow, and which of them allows least.
-func (c *Client) mostToCarry(ctx context.Context, d *device.Device, account *protocol.AccountView, self protocol.DeviceView) (protocol.Amount, protocol.Code) {
-	if account.Closed {
-		return 0, protocol.Closed
+// refillsStopped reports whether a device's requests are refused. Before version 5 of the rules, their answers then give no advice.
+func refillsStopped(account *protocol.AccountView, self protocol.DeviceView) bool {
+	return account.Paused || account.Suspended || account.Closed || self.Barred != protocol.OK
+}
+
+// boundIn returns how much of a device's escrow its cap, the account's limit and its closing allow, and which of them allows least.
+func boundIn(account *protocol.AccountView, self protocol.DeviceView, epoch uint32, capLeft protocol.Amount) device.Bound {
+	b := device.Bound{Stamp: protocol.Stamp{Epoch: epoch, Height: account.Height}, Tip: self.Tip}
+	switch backed := max(0, self.Escrow-account.BeyondLimit()); {
+	case account.Closed:
+		b.Why = protocol.Closed
+	case capLeft < backed:
+		b.Most, b.Why = capLeft, protocol.Code(protocol.ForCap.String())
+	default:
+		b.Most, b.Why = backed, protocol.Code(protocol.ForCredit.String())
 	}
-	most, why := max(0, self.Escrow-account.BeyondLimit()), protocol.ForCredit
-	if self.Cap < protocol.MaxAmount {
-		left := self.Cap
-		if c != nil { // as it is for a parcel
-			if read, err := c.ReaderOf(d).CapLeft(ctx, account, self); err == nil {
-				left = read
-			}
-		}
-		if left < most {
-			most, why = left, protocol.ForCap
-		}
-	}
-	return most, protocol.Code(why.String())
+	return b
 }

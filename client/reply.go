@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"ferrowmere.coop/tallyline/device"
@@ -75,7 +74,6 @@ func (o *opener) open() error {
 	if o.Refilled && o.untold {
 		err = cmp.Or(err, d.Keep(nil, func(t *sales.Table) { o.tell(t, nil) }))
 	}
-	(*Client)(nil).heedOrders(context.Background(), o.exchange)
 	status, unread := d.Status()
 	o.Synced.Status, o.Waiting = status, status.Waiting
 	return cmp.Or(refused, err, unread)
@@ -85,7 +83,12 @@ func (o *opener) open() error {
 func (o *opener) takeRefill(late bool) error {
 	d := o.device
 	synced, standing, err := o.adopt(&o.reply.Sync, device.Offer{Through: o.sent.Through}, func(f *protocol.Confirmation) (device.Status, error) {
-		return d.AdoptCarried(f, o.sent)
+		if _, err := d.AdoptCarried(f, o.sent); err != nil {
+			return device.Status{}, err
+		} else if err := o.heedOrders(f.Result.Standing); err != nil {
+			return device.Status{}, err
+		}
+		return d.Status()
 	})
 	if err = synced.heedStop(err); err != nil {
 		return err
@@ -94,15 +97,27 @@ func (o *opener) takeRefill(late bool) error {
 	if late && synced.Stopped == protocol.OK || synced.Refusal == protocol.StaleRequest && standing.Granted >= o.sent.First {
 		synced.Refusal = protocol.OK
 	}
-	if synced.Balance = nil; standing.Keep < standing.Allowance && !late {
-		spare, err := d.GiveBack(standing)
-		if err != nil {
-			return err
-		}
-		synced.Remaining -= spare
-	}
-	o.Synced, o.Refilled, o.untold = synced, true, true
+	synced.Balance = nil
+	o.Synced, o.Next, o.Refilled, o.untold = synced, synced.next(), true, true
 	return nil
+}
+
+// heedOrders has the device obey the account that the reply shows, if the answer to its sync has no advice that counts by itself.
+func (o *opener) heedOrders(s *protocol.Standing) error {
+	if o.found.Update == nil || s.Granted == 0 {
+		return nil
+	}
+	account := &o.found.Update.Account
+	self, _ := DeviceIn(account, s.Device)
+	bound := boundIn(account, self, o.found.Roster.Epoch(), self.Cap)
+	if bound.Through = s.Granted; bound.Most >= self.Escrow {
+		return nil
+	} else if o.sent.Outdated(s) && s.Keep < s.Allowance { // The advice is not only about old habits, since there is too much escrow.
+		bound.Tip, bound.Most = s.Tip, s.Keep
+	} else if !refillsStopped(account, self) || s.Keep < s.Allowance {
+		return nil
+	}
+	return o.device.Obey(bound)
 }
 
 func (o *opener) takeAnswers() error {

@@ -61,28 +61,24 @@ const withdrawTimeout = 2 * time.Second
 func (x *exchange) fetch(amount protocol.Amount) (Synced, error) {
 	d := x.device
 	ask := func() (device.Offer, error) { return d.AskToPay(amount) }
-	synced, standing, err := x.request(ask)
-	for request := 1; request < maxRequests && err == nil && wasCut(d, synced, standing); request++ {
-		synced, _, err = x.request(ask)
-	}
+	synced, err := x.request(ask, nil)
 	if err != nil || synced.Remaining >= amount || synced.Waiting == 0 {
 		return synced, err
 	}
 	if err := x.run(handInNow); err != nil {
 		return synced, err
 	}
-	synced, _, err = x.request(ask)
-	return synced, err
+	return x.request(ask, nil)
 }
 
-// request asks until the device has a grant that it can pay from, or knows why not.
-func (x *exchange) request(ask func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
+// request asks until the device has a grant that it can pay from, or knows why not. It calls cut, if that is
+// set, before it asks for the renewal of a grant that it has had to cut.
+func (x *exchange) request(ask func() (device.Offer, error), cut func(Synced)) (Synced, error) {
 	for request, confirmed := 1, uint64(0); ; request++ {
 		synced, standing, err := x.handOver(ask)
 		err = synced.heedStop(err)
-		// Ask again if the device has just surrendered a held grant, or if the grant expired or was withdrawn on its way.
-		again := synced.Refusal == protocol.Held || synced.Refusal == protocol.StaleRequest ||
-			err == nil && synced.Refusal == protocol.OK && (synced.Expired || x.device.GaveUp(standing.Granted))
+		withdrawn := err == nil && synced.Refusal == protocol.OK && x.device.GaveUp(standing.Granted) // on its way
+		again := withdrawn || synced.next() == Renew || synced.next() == Overtaken
 		if err != nil {
 			// After a rollback, a second request wins the grant again. And if some waiting spends were confirmed, the
 			// rest may be too, because a payment to the device's own account uses up no credit.
@@ -92,11 +88,13 @@ func (x *exchange) request(ask func() (device.Offer, error)) (Synced, *protocol.
 		// The log is confirmed first, or the pause would hold up the payees of a grant that was lost with it.
 		if err == nil && x.lostPause != nil && !x.pauseShown {
 			if err := x.restore(x.lostPause); protocol.CodeOf(err) == protocol.Unavailable { // a refusal must not stop refills for good
-				return synced, standing, err
+				return synced, err
 			}
 			x.pauseShown, request = true, 0
 		} else if !again || request == maxRequests {
-			return synced, standing, err
+			return synced, err
+		} else if err == nil && synced.wasCut() && cut != nil {
+			cut(synced)
 		}
 	}
 }
@@ -111,47 +109,32 @@ func (s *Synced) heedStop(err error) error {
 	return err
 }
 
-// wasCut reports whether a device has just cut a grant that was above its cap, and so not renewed. Another request can then win.
-func wasCut(d *device.Device, synced Synced, standing *protocol.Standing) bool {
-	return synced.Refusal == protocol.CapReached && standing.Allowance > 0 && d.GaveUp(standing.Granted)
-}
-
-// sync asks for a grant, and calls refilled, if that is set. It then makes a second offer if there is credit to give
-// back, on the committee's advice or because the device is lost or barred, or if the grant's date is disputed.
+// sync asks for a grant, and calls refilled, if that is set. It then makes a second offer if there is credit to give back, or if the grant's date is disputed.
 func (x *exchange) sync(want protocol.Amount, refilled func(Synced)) (Synced, error) {
 	d := x.device
 	ask := func() (device.Offer, error) { return d.Ask(want) }
-	synced, standing, err := x.request(ask)
-	if err != nil {
+	var done *Synced
+	finish := func(synced Synced) {
+		if done == nil && refilled != nil {
+			refilled(synced)
+		}
+		done = &synced
+	}
+	// Once it has cut its grant, the sync itself is done. If signal is lost then, the device pays what is left until the old expiry.
+	synced, err := x.request(ask, func(cut Synced) {
+		cut.Refusal = protocol.OK
+		finish(cut)
+	})
+	if err != nil && done != nil {
+		status, unread := d.Status()
+		if done.Status = status; x.last.Over {
+			err = nil
+		}
+		return *done, cmp.Or(err, unread)
+	} else if err != nil {
 		return synced, err
 	}
-	for request := 1; request < maxRequests && wasCut(d, synced, standing); request++ { // more than once if a hand-in overtakes the release
-		// The sync itself is done. If signal is lost now, the device pays what its cap allows, until the grant's old expiry.
-		cut := synced
-		if cut.Refusal = protocol.OK; refilled != nil {
-			refilled(cut)
-			refilled = nil
-		}
-		if synced, standing, err = x.request(ask); err != nil {
-			status, unread := d.Status()
-			if cut.Status = status; x.last.Over {
-				err = nil
-			}
-			return cut, cmp.Or(err, unread)
-		}
-	}
-	report := standing.Allowance > 0 && synced.Expires.IsZero() && (synced.Stopped == protocol.Lost || synced.Refusal == protocol.Barred)
-	if standing.Keep < standing.Allowance {
-		spare, err := d.GiveBack(standing)
-		if err != nil {
-			return synced, err
-		}
-		synced.Remaining, report = synced.Remaining-spare, spare > 0
-	}
-	if refilled != nil {
-		refilled(synced)
-	}
-	if !report && !(synced.DateDisputed && synced.Refusal == protocol.OK) {
+	if finish(synced); synced.next() != Release && !(synced.DateDisputed && synced.Refusal == protocol.OK) {
 		return synced, nil
 	}
 	// The sync itself is done. If signal is lost now, the release goes with the next.
@@ -160,7 +143,7 @@ func (x *exchange) sync(want protocol.Amount, refilled func(Synced)) (Synced, er
 		synced.Status, err = d.Status()
 	}
 	if err == nil && synced.Expired && synced.Refusal == protocol.OK { // after an outage, the ledger may have taken the request for a repeat of one that a copy made
-		synced, _, err = x.request(ask)
+		return x.request(ask, nil)
 	}
 	return synced, err
 }
@@ -242,7 +225,7 @@ func (x *exchange) handOver(next func() (device.Offer, error)) (Synced, *protoco
 			return Synced{}, nil, protocol.Unavailable.Err()
 		}
 		x.inBlock = 1<<len(a.Confirmation.Path.Siblings) - 1
-		synced, standing, err := x.adopt(a.Confirmation, offer, d.Adopt)
+		synced, standing, err := x.adopt(a.Confirmation, offer, func(f *protocol.Confirmation) (device.Status, error) { return d.AdoptFor(offer, f) })
 		if err != nil || !offer.More {
 			return synced, standing, err
 		} else if x.plan.Behind != nil {

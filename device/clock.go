@@ -186,17 +186,22 @@ func (s *state) timeLeft() protocol.Period {
 	return left
 }
 
-// timeGrant starts the stopwatch of a new grant, from when it was asked for.
-func (s *state) timeGrant(asked *request, f *protocol.Confirmation) stopwatch {
+// timeGrant starts the stopwatch of a new grant, from when it was asked for. It also returns the grant's WonBy.
+func (d *Device) timeGrant(asked question, f *protocol.Confirmation) (stopwatch, protocol.Time) {
 	lifetime := f.Result.Standing.Lifetime
-	w := stopwatch{Wall: asked.At, Time: f.Result.Standing.Expires.Add(-lifetime)}
-	w.follow(asked.At, s.Clock.Wall, lifetime)
-	// If it seems older than the grant that it renews, the clock was set since the request, so the answer dates it.
-	if s.Grant.Request != 0 && w.Elapsed >= s.lifetime() && !s.expired() {
-		w = stopwatch{Wall: s.Clock.Wall, Time: w.Time}
+	won := f.Result.Standing.Expires.Add(-lifetime)
+	w, wonBy := stopwatch{Wall: asked.At, Time: won}, max(won, d.Clock.Wall)
+	if asked.carried { // The days that it spent on the way must not be taken for a sign that the clock is slow.
+		w.Time, wonBy = min(won, max(asked.LedgerTime, won.Add(-d.since(asked.At, asked.Up)))), max(won, asked.At)
 	}
-	w.Sure, w.Exact = s.Clock.Up.after(asked.Up)
-	return w
+	w.follow(asked.At, d.Clock.Wall, lifetime)
+	// If it seems older than the grant that it renews, the clock was set since the request, so the answer dates it.
+	if !asked.carried && d.Grant.Request != 0 && w.Elapsed >= d.lifetime() && !d.expired() {
+		w = stopwatch{Wall: d.Clock.Wall, Time: w.Time}
+	}
+	w.Sure, w.Exact = d.Clock.Up.after(asked.Up)
+	w.Sure, w.Exact = max(w.Sure, protocol.Period(f.Outcome.Time-won)), w.Exact && d.config.Awake == nil
+	return w, wonBy
 }
 
 // redate corrects a grant's date from a later answer, because the first answer's block may have had a stale time.

@@ -95,9 +95,12 @@ func (p *phone) pay(to *phone, amount protocol.Amount) Paid {
 	return fixture.Must(p.Pay(Bill{To: to.Account, Amount: amount}))
 }
 
-// giveBack takes advice about the device's present grant.
+// giveBack has the phone keep only so much of its grant, and returns what it gave back.
 func (p *phone) giveBack(keep protocol.Amount) protocol.Amount {
-	return fixture.Must(p.GiveBack(&protocol.Standing{Granted: p.Grant.Request, Keep: keep}))
+	before := fixture.Must(p.Status())
+	fixture.WantCode(p.t, p.Obey(Bound{Stamp: protocol.Stamp{Epoch: p.Epoch, Height: p.Newest}, Tip: before.Saved, Most: keep, Through: p.Grant.Request}), protocol.OK)
+	fixture.Must(p.Report())
+	return before.Remaining - fixture.Must(p.Status()).Remaining
 }
 
 func (p *phone) expectRemaining(want protocol.Amount) {

@@ -51,6 +51,8 @@ const (
 	partNameFolded              // the fingerprint of a name in lower case
 	partKeptOrder               // as partOrder, which is no longer written, but the order may be longer; see sales.Standing.WalkKept
 	partParcel                  // the state's parcel
+	partGrounds                 // the grounds; one follows each core, unless an earlier release wrote that
+	partDispatch                // the Dispatch of a parcel
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -101,6 +103,7 @@ func appendHandovers(b []byte, handovers []protocol.Confirmation) []byte {
 
 func (s *state) noteCore() {
 	s.unsaved = appendNumber(appendPart(s.unsaved, partCore, &s.core), int64(s.log.base.Seq))
+	s.unsaved = appendPart(s.unsaved, partGrounds, &s.grounds)
 	if s.stamps != (stamps{}) {
 		s.unsaved = appendPart(s.unsaved, partStamps, &s.stamps)
 	}
@@ -137,8 +140,8 @@ func (d *Device) flush() error {
 		return nil
 	}
 	// Rewriting only when most of the storage is dead, or a long log has grown by a share, keeps the cost linear.
-	const coreSize, handoverSize, noticeSize = 600, 2000, 50
-	live := coreSize + len(d.proof) + len(d.log.data) + len(d.log.marks)*len(protocol.Hash{}) + d.answersSize() + d.ordersSize() + d.stall.size() + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
+	const coreSize, handoverSize, noticeSize, dispatchSize = 700, 2000, 50, 60
+	live := coreSize + len(d.proof) + len(d.log.data) + len(d.log.marks)*len(protocol.Hash{}) + d.answersSize() + d.ordersSize() + d.stall.size() + noticeSize*len(d.notices) + dispatchSize*len(d.parcels) + handoverSize*int(d.roster.Epoch())
 	slowToOpen := d.log.end.Seq-d.rewritten > 512+(d.log.end.Seq-d.log.base.Seq)/16
 	if d.stored += len(d.unsaved); d.old == nil && (d.stored > 2*live || slowToOpen) {
 		return d.compact()
@@ -196,7 +199,7 @@ func (s *state) whole() []byte {
 		record = n.appendPart(record)
 	}
 	record = s.turns.appendPart(s.appendAnswers(record))
-	record = s.appendParcel(record)
+	record = s.appendParcels(record)
 	record = appendUnlessZero(record, partLatestPaid, s.latestPaid)
 	record = s.appendOrders(s.appendMark(s.appendVersion(s.ripening.appendPart(record))))
 	s.unsaved = nil
@@ -234,6 +237,9 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 	if grant, err := protocol.DecodeConfirmation(s.proof); err == protocol.ErrNewer || err == nil && grant.Result.Extension.Understood() != nil {
 		return s, protocol.ErrNewer
 	}
+	if s.ungrounded {
+		s.grounds, s.ungrounded = s.groundsOfOld(), false
+	}
 	if s.savedClock = s.Clock; s.inVersion1() {
 		s.old.first.finish(&s)
 	}
@@ -265,6 +271,7 @@ func (s *state) readPart(c *codec.Codec) {
 	switch c.Fixed(kind[:]); kind[0] {
 	case partCore:
 		s.readCore(c)
+		s.ungrounded = true
 	case partEntry:
 		e := protocol.Entry{Time: s.log.end.Time}
 		if rest, err := protocol.ReadEntry(c.Buffer(), &e); c.Fail(err) == nil {
@@ -308,6 +315,13 @@ func (s *state) readPart(c *codec.Codec) {
 		c.Struct(&s.missedNews)
 	case partParcel:
 		c.Struct(&s.parcel)
+	case partGrounds:
+		c.Struct(&s.grounds)
+		s.ungrounded = false
+	case partDispatch:
+		var sent Dispatch
+		c.Struct(&sent)
+		s.rememberParcel(sent)
 	case partOrdersMoved:
 		s.ordersMoved = true
 	case partTableVersion:

@@ -11,7 +11,7 @@ func (d *Device) buildOn(f *protocol.Confirmation, tip position) {
 	used := d.log.end.Used - tip.Used
 	d.Basis.Allowance = min(used+max(0, d.Grant.left(d.log.end)), protocol.MaxAmount)
 	d.Basis.Request, d.Epoch = max(d.Basis.Request, f.Result.Standing.Request), max(d.Epoch, f.Outcome.Epoch)
-	if d.Grant.Request == 0 {
+	if d.Grant.Request == 0 && d.Life&^lost != 0 { // Any other device has its newest answer already.
 		d.proof = f.Encode()
 		d.noteProof()
 	}
@@ -88,9 +88,26 @@ func (d *Device) resumeAfterRollback(f *protocol.Confirmation) error {
 		return d.stop(stranded)
 	}
 	d.setConfirmed(min(d.Confirmed, s.Tip))
-	d.Epoch, d.Grant = f.Outcome.Epoch, grant{}
-	d.Basis = protocol.Basis{Request: s.Request, Allowance: min(d.log.end.Used-d.log.at(d.Confirmed).Used, protocol.MaxAmount)}
+	d.Epoch = f.Outcome.Epoch
+	d.keepWhatIsLeft(f)
+	d.Basis = protocol.Basis{Request: s.Request, Allowance: min(max(d.log.end.Used, d.ceiling())-d.log.at(d.Confirmed).Used, protocol.MaxAmount)}
 	return protocol.Ahead.Err()
+}
+
+// keepWhatIsLeft puts the grant that the ledger has kept through a rollback in the place of the one that it has lost.
+// That was asked for before any request that the device remembers, so it counts from the ledger's own date for it.
+func (d *Device) keepWhatIsLeft(f *protocol.Confirmation) {
+	s, held := f.Result.Standing, d.Grant
+	d.Grant, d.grounds.Answer, d.grounds.Stated, d.grounds.Dated = grant{}, place{}, 0, 0
+	isOwn := s.Tip <= d.log.end.Seq && (s.Tip == 0 || protocol.ShortHead(d.log.at(s.Tip).Head) == s.TipHead) && s.Granted <= held.Request
+	if isOwn && d.Life == inUse && f.Outcome.Epoch <= d.roster.Epoch() && s.Granted != 0 {
+		won := s.Expires.Add(-s.Lifetime)
+		age := max(held.Watch.shows(), protocol.Period(max(d.ledgerTime(), f.Outcome.Time)-won))
+		w := stopwatch{Sure: age, Exact: held.Watch.Exact, Elapsed: age, Wall: d.Clock.Wall.Add(-age), Time: won}
+		d.Grant, d.grounds.Dated = grant{Watch: w, WonBy: won, Lifetime: s.Lifetime}, s.Granted
+		d.restate(f)
+	}
+	d.decide()
 }
 
 // Drop stops a device whose enrolment was lost, and returns ErrDropped unless it cannot save that. The caller must

@@ -27,7 +27,10 @@ type state struct {
 	missedNews  bool // the table could not store what the committee last said
 	ordersMoved bool // see adoptOrders
 
-	parcel uint64 // the last request that has gone in a parcel
+	grounds    grounds    // of Grant
+	ungrounded bool       // while it loads: the last core has come with no grounds
+	parcel     uint64     // the last request that has gone in a parcel
+	parcels    []Dispatch // the latest, in order
 
 	ripening   ripening
 	latestPaid protocol.Time // the latest date of any single request that it has paid
@@ -78,8 +81,7 @@ type core struct {
 	_ age
 
 	LastRequest uint64
-	// Requests may yet win a grant: they are the newest few that are unanswered and
-	// follow the last surrender. Each is at the index that is its number modulo 4.
+	// Requests are the newest few. Each is at the index that is its number modulo 4.
 	Requests [4]request
 
 	Released uint64 // it has given up some or all of the grants won by requests up to this one
@@ -118,7 +120,7 @@ func (s *state) stop(as life) error {
 	return as.err()
 }
 
-// A grant is the Standing that the device pays from. With no Request it is none.
+// A grant is the Standing that the device pays from, as grant.go has decided it. With no Request it is none.
 type grant struct {
 	Request uint64    // the number of the request that won it
 	Watch   stopwatch // since that request
@@ -127,7 +129,7 @@ type grant struct {
 	Lifetime  protocol.Period
 	Tip       uint64
 	UsedAtTip protocol.Amount
-	Allowance protocol.Amount // less what it has given back since
+	Allowance protocol.Amount // less what it has given back since, or is advised to
 	Ended     bool            // it has seen a certified time past the grant's expiry, which no reading of its clock undoes
 }
 

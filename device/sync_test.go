@@ -124,18 +124,17 @@ func TestALogOfAnyLengthSyncsAndIsThenCompactedAway(t *testing.T) {
 	}
 }
 
-func TestAdviceToGiveBackHoldsOnlyUntilTheNextRequest(t *testing.T) {
-	c, payer, _ := newPair(t)
-	payer.giveBack(600)
-	advice := &protocol.Standing{Granted: payer.Grant.Request, Keep: 300}
-	fixture.Must(payer.AskToPay(500))
-	require.Zero(t, fixture.Must(payer.GiveBack(advice)))
-	require.Zero(t, fixture.Must(payer.GiveBack(&protocol.Standing{Granted: payer.LastRequest})), "it has not won that grant")
-	payer.expectRemaining(600)
+func TestAdviceCountsFromItsAnswersTipWhateverTheDeviceHasDoneSince(t *testing.T) {
+	c, payer, shop := newPair(t)
+	require.NoError(t, payer.SetWant(600))
+	answer := payer.ask()
+	payer.pay(shop, 100)
+	fixture.Must(payer.AskToPay(5000))
+	fixture.Must(payer.Adopt(answer))
+	payer.restart()
+	payer.expectRemaining(500)
 	c.Confirm(fixture.Must(payer.Report()).Command)
-	if free := c.Account(payer.Account).Free; free != 400 {
-		t.Fatalf("%d is free", free)
-	}
+	require.EqualValues(t, 400, c.Account(payer.Account).Free)
 }
 
 func TestADeviceAsksForWhatItsMemberWantedUntilThatIsChanged(t *testing.T) {
@@ -159,7 +158,6 @@ func TestToCarryNothingIsNotAutomatic(t *testing.T) {
 		payer.restart()
 		answer := payer.ask()
 		fixture.Must(payer.Adopt(answer))
-		fixture.Must(payer.GiveBack(answer.Result.Standing))
 		require.Equal(t, protocol.OK, payer.ask().Result.Code)
 		require.Equal(t, want == "0", c.Account(payer.Account).Escrow == 0)
 	}
@@ -280,9 +278,7 @@ func TestASurrenderClosesEveryOpenRequest(t *testing.T) {
 	_, p, _ := newPair(t)
 	late := p.ask()
 	fixture.WantCode(t, p.Surrender(), protocol.OK)
-	if p.restart(); p.Requests != [len(p.Requests)]request{} {
-		t.Fatalf("still open: %v", p.Requests)
-	}
+	p.restart()
 	fixture.Must(p.Adopt(late))
 	p.expectRemaining(0)
 }
