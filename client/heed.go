@@ -8,16 +8,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// heedOrders ends any use of signal. It has the device obey what a job has read of its account, and get
-// advice on a grant that it has heard of only in passing. If this fails, the next use tries again.
-func (c *Client) heedOrders(ctx context.Context, x *exchange, failure error) {
+// heedOrders has a device obey what a job has read of its account, unless a refill has just advised it. If this fails, the next read tries again.
+func (c *Client) heedOrders(ctx context.Context, x *exchange) {
 	d, account := x.device, cmp.Or(x.Account, x.glimpse)
-	if x.offered && failure == nil {
-		if status, err := d.Status(); err == nil && status.Unadvised && status.Stopped == protocol.OK {
-			_, _ = x.sync(0, nil)
-			return
-		}
-	}
 	self, _ := DeviceIn(account, d.Identity().Device)
 	if self.Escrow == 0 || x.dropped || !refillsStopped(account, self) && (x.Refilled || !self.CapPending()) {
 		return
@@ -28,8 +21,7 @@ func (c *Client) heedOrders(ctx context.Context, x *exchange, failure error) {
 			capLeft = read
 		}
 	}
-	bound := boundIn(account, self, x.epoch, capLeft)
-	if bound.Most >= self.Escrow || d.Obey(bound) != nil {
+	if d.Obey(boundIn(account, self, x.epoch, capLeft)) != nil {
 		return
 	}
 	status, err := d.Status()
@@ -53,6 +45,8 @@ func boundIn(account *protocol.AccountView, self protocol.DeviceView, epoch uint
 	switch backed := max(0, self.Escrow-account.BeyondLimit()); {
 	case account.Closed:
 		b.Why = protocol.Closed
+	case min(capLeft, backed) >= self.Escrow:
+		b.Most = protocol.MaxAmount
 	case capLeft < backed:
 		b.Most, b.Why = capLeft, protocol.Code(protocol.ForCap.String())
 	default:

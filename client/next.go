@@ -30,3 +30,9 @@ func (s *Synced) next() Next {
 
 // wasCut reports whether the ledger would not renew a grant that the device has since cut to what its cap and its limit allow.
 func (s *Synced) wasCut() bool { return s.Refusal == protocol.CapReached && s.Unreleased > 0 }
+
+// needsAdvice reports whether an answer has only restated a grant whose own answer has not come. Before version 5 of the
+// rules that grant may be above a lowered limit, and only the answer to a new request would say so.
+func (s *Synced) needsAdvice() bool {
+	return s.Unadvised && s.Stopped == protocol.OK && (s.Refusal == protocol.OK || s.Refusal == protocol.NoCredit)
+}

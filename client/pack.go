@@ -21,6 +21,8 @@ const (
 	mostPursued           = protocol.MaxPursued - 2*mostRivals
 	// pursuedRoom bounds the hand-ins that get those verdicts, beyond the first.
 	pursuedRoom = 32 << 10
+	// mostMarks is how many of its last stretches a parcel asks about.
+	mostMarks = 8
 
 	// These are about what the parts of a reply take, once it is deflated. spareLines are for news that the device cannot foresee.
 	usualReplyBytes, replyDeviceBytes, replyLineBytes, replyCardBytes, replyVoteBytes, spareLines = 800, 120, 24, 64, 66, 12
@@ -124,7 +126,10 @@ func (k *packer) addReceipts(kept []receipt, paid int) error {
 }
 
 // addHandIns adds those that carry all the receipts, as far as there is room. A payer whose receipts do not fit holds up no other.
+// The room that is left goes to the first stretches of one long receipt, which is drawn at random in case another never settles.
 func (k *packer) addHandIns(receipts []*receipt) error {
+	var tooLong [][][]byte
+	var marks [][]byte // the stretches whose fate the reply is to tell
 	for _, payers := range byLatest(receipts) {
 		for previous := (protocol.SpendID{}); len(payers) > 0; {
 			n, _, err := k.carrier(payers, previous)
@@ -136,15 +141,50 @@ func (k *packer) addHandIns(receipts []*receipt) error {
 				return err
 			}
 			commands := slices.DeleteFunc(append(stretches, command), func(c []byte) bool { return len(c) == 0 || k.endOf(c) <= previous.Seq })
-			size := len(codec.Pack(commands))
-			if k.used+size > parcelRoom || len(k.HandIns)+len(commands) > protocol.MaxParcelCommands {
+			if !k.addIfRoom(commands) {
+				if len(commands) > 1 {
+					tooLong = append(tooLong, commands[:len(commands)-1])
+				}
 				break
+			} else if len(commands) > 1 {
+				marks = append(marks, commands[len(commands)-2])
 			}
-			k.HandIns, k.used = append(k.HandIns, commands...), k.used+size
 			previous, payers = payers[n-1].SpendID, payers[n:]
 		}
 	}
+	if len(tooLong) > 0 {
+		for _, stretch := range tooLong[rand.IntN(len(tooLong))] {
+			if !k.addIfRoom([][]byte{stretch}) {
+				break
+			}
+			marks = append(marks, stretch)
+		}
+	}
+	if q := k.showingStretches(marks[max(0, len(marks)-mostMarks):]); len(q.Spends) > 0 {
+		k.addQuestion(q, replyLineBytes*len(q.Spends))
+	}
 	return nil
+}
+
+func (k *packer) addIfRoom(commands [][]byte) bool {
+	size := len(codec.Pack(commands))
+	if k.used+size > parcelRoom || len(k.HandIns)+len(commands) > protocol.MaxParcelCommands {
+		return false
+	}
+	k.HandIns, k.used = append(k.HandIns, commands...), k.used+size
+	return true
+}
+
+// showingStretches asks whether the ledger has confirmed some stretches.
+func (k *packer) showingStretches(stretches [][]byte) protocol.Query {
+	q := protocol.Query{Kind: protocol.QuerySpends}
+	for _, raw := range stretches {
+		if command, err := protocol.DecodeCommand(k.device.Roster().Ledger, raw); err == nil && command.HandIn != nil {
+			q.Spends, q.Shown = append(q.Spends, command.HandIn.ID()), append(q.Shown, command.HandIn.Shown())
+		}
+	}
+	q.ShortHashes = make([]protocol.ShortHash, len(q.Spends))
+	return q
 }
 
 // addDoubts adds what pursue.go will need. It draws at random, so that receipts which never settle cannot keep others out for ever.

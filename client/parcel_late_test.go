@@ -46,23 +46,28 @@ func TestAReplySettlesItsReceiptsThoughOthersOfItsParcelSettledWeeksAgo(t *testi
 	require.Equal(t, []int{1, 0}, []int{len(x.Paid), x.Waiting})
 }
 
-// A grant that is dated by the ledger starts later than the packing of a parcel that is still on its way. See bug 3812.
-func TestAParcelsOwnReplyDoesNotEndAGrantThatTheLedgerDated(t *testing.T) {
+// Whichever reply brings a grant, it counts from the packing of the parcel that won it. See bug 3812.
+func TestNoReplyBringsAGrantsEndForward(t *testing.T) {
 	n := newNetwork(t)
 	m := n.villager(1000)
-	old, first, second := m.pack(), m.pack(), m.pack()
+	var parcels [][]byte
+	var packed []time.Time
+	for range 3 {
+		n.Pass(aDay)
+		packed, parcels = append(packed, n.Now()), append(parcels, m.pack())
+	}
 	m.tryInVain()
-	n.Pass(10 * aDay)
-	won := n.Now()
-	n.carry(first)
-	m.open(n.carry(old)[0])
-	reply := n.carry(second)[0]
+	n.Pass(7 * aDay)
+	n.carry(parcels[1])
+	require.WithinDuration(t, packed[1].Add(14*aDay), m.reopened().open(n.carry(parcels[0])[0]).Synced.Expires, time.Minute)
+	m.open(n.carry(parcels[0])[0])
+	reply := n.carry(parcels[2])[0]
 	n.Pass(5 * aDay)
 	require.EqualValues(t, 1000, m.stands().Remaining)
 	m.open(reply)
 	after := m.reopened().stands()
 	require.EqualValues(t, 1000, after.Remaining)
-	require.WithinDuration(t, won.Add(14*aDay), after.Expires, time.Minute)
+	require.WithinDuration(t, packed[2].Add(14*aDay), after.Expires, time.Minute)
 }
 
 // lag has the device take in an answer long after it was given, so that its estimate of the ledger's time is behind by as much.

@@ -376,7 +376,7 @@ func TestParcelsMendWhatAnAcceptedLossHasTaken(t *testing.T) {
 	fixture.WantCode(t, err, protocol.Ahead)
 	require.Nil(t, x.Account, "its question was about the history that is lost")
 	fixture.WantCode(t, errOf(Open(payer.Device, lost)), protocol.Unavailable)
-	require.Zero(t, fixture.Must(payer.Status()).Remaining)
+	require.EqualValues(t, 700, fixture.Must(payer.Status()).Remaining, "the ledger has kept its earlier grant")
 	x = fixture.Must(Open(payer.Device, carry(fixture.Must(Pack(payer.Device, "")))))
 	require.EqualValues(t, []protocol.Amount{700, -300, 300}, []protocol.Amount{x.Synced.Remaining, x.Account.Balance, shop.balance()})
 }

@@ -110,11 +110,11 @@ func (o *opener) heedOrders(s *protocol.Standing) error {
 	account := &o.found.Update.Account
 	self, _ := DeviceIn(account, s.Device)
 	bound := boundIn(account, self, o.found.Roster.Epoch(), self.Cap)
-	if bound.Through = s.Granted; bound.Most >= self.Escrow {
-		return nil
-	} else if o.sent.Outdated(s) && s.Keep < s.Allowance { // The advice is not only about old habits, since there is too much escrow.
+	switch bound.Through = s.Granted; {
+	case s.Keep >= s.Allowance && refillsStopped(account, self):
+	case s.Keep < s.Allowance && o.sent.Outdated(s) && bound.Most < self.Escrow: // That advice is not only about old habits.
 		bound.Tip, bound.Most = s.Tip, s.Keep
-	} else if !refillsStopped(account, self) || s.Keep < s.Allowance {
+	default:
 		return nil
 	}
 	return o.device.Obey(bound)
@@ -124,7 +124,7 @@ func (o *opener) takeAnswers() error {
 	if err := o.takeUpdate(); err != nil {
 		return err
 	}
-	for _, step := range []func() error{o.takeDoubts, o.takeRivals, o.resolveOwn} {
+	for _, step := range []func() error{o.takeStretches, o.takeDoubts, o.takeRivals, o.resolveOwn} {
 		if err := step(); err != nil && err != errNotCarried {
 			return err
 		}
@@ -191,6 +191,36 @@ func (o *opener) recall(settled []*receipt) error {
 			m.From, m.Entry = t.Credited(m.SpendID)
 		}
 	})
+}
+
+// takeStretches notes how far the ledger has got with each long receipt that is still open.
+func (o *opener) takeStretches() error {
+	reached := map[protocol.DeviceID]uint64{}
+	for name, view := range o.found.Spends {
+		if view.Confirmed && name.Entry == (protocol.ShortHash{}) {
+			reached[name.Device] = max(reached[name.Device], name.Seq)
+		}
+	}
+	if len(reached) == 0 {
+		return nil
+	}
+	kept, err := o.device.Unsettled()
+	if err != nil {
+		return err
+	}
+	for _, m := range kept {
+		if reached[m.Device] == 0 {
+			continue
+		}
+		stretches, _, err := o.device.HandIns(m)
+		if lacking := slices.DeleteFunc(stretches, func(c []byte) bool { return o.endOf(c) <= reached[m.Device] }); len(lacking) < len(stretches) {
+			err = o.device.Edit(func(t *sales.Table) { t.DropConfirmed(&m, len(lacking)) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // takeDoubts pursues the receipts that the parcel named, as far as the reply goes.

@@ -62,6 +62,11 @@ func (x *exchange) fetch(amount protocol.Amount) (Synced, error) {
 	d := x.device
 	ask := func() (device.Offer, error) { return d.AskToPay(amount) }
 	synced, err := x.request(ask, nil)
+	if err == nil && synced.needsAdvice() {
+		synced, err = x.sync(0, nil)
+	} else if err == nil && synced.Remaining < amount && synced.next() == Release { // What it must give back may be free for it to fetch.
+		synced, err = x.request(ask, nil)
+	}
 	if err != nil || synced.Remaining >= amount || synced.Waiting == 0 {
 		return synced, err
 	}
@@ -179,13 +184,15 @@ func (c *Client) GiveBack(ctx context.Context, d *device.Device) (Synced, error)
 	return synced, err
 }
 
-// report hands over the log, and asks for no refill unless the answer shows that an accepted loss has taken the device's grant.
+// report hands over the log. It asks for no refill, unless an accepted loss has taken the device's grant, or the answer brings one with no advice.
 func (x *exchange) report() error {
 	d := x.device
 	before, _ := d.Status()
-	_, _, err := x.handOver(d.Report)
+	synced, _, err := x.handOver(d.Report)
 	if protocol.CodeOf(err) == protocol.Ahead && !before.Expires.IsZero() {
 		_, err = x.sync(0, nil)
+	} else if err == nil && synced.needsAdvice() {
+		_, _ = x.sync(0, nil) // The log is confirmed, whatever comes of this.
 	}
 	return err
 }

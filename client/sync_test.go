@@ -180,7 +180,7 @@ func TestASyncFailsIfItsLogIsNotConfirmed(t *testing.T) {
 	payer := n.newMember(1000)
 	// No honest committee gives this grant, but the device is then in the state that matters.
 	inflated := n.Confirm(fixture.Must(payer.Ask(0)).Command)
-	inflated.Result.Standing.Allowance = 2000
+	inflated.Result.Standing.Allowance, inflated.Result.Standing.Keep = 2000, 2000
 	fixture.Must(payer.Adopt(inflated))
 	payer.pay(payer, 1500)
 	_, err := n.client().Sync(n.soon(), payer.Device, 0)

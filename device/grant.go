@@ -39,7 +39,7 @@ type grounds struct {
 	Answer place   // of the newest
 	Stated ceiling // by that answer
 	Kept   ceiling // of the grants won by requests up to core.Released
-	Advice advice  // the newest; an answer to a mere report has none
+	Advice advice  // the newest, since not every answer has any
 	Dated  uint64  // the latest request whose date the grant's life has taken in
 }
 
@@ -146,7 +146,7 @@ func (d *Device) take(f *protocol.Confirmation, q question) {
 		d.giveBack(d.LastRequest, noGrant)
 	}
 	d.date(f, q)
-	if keep, why, given := adviceIn(f, q); given && s.Tip >= d.log.base.Seq {
+	if keep, why, given := adviceIn(f, q, d.roster.Until(f.Outcome.Epoch).Committee().Rules); given && s.Tip >= d.log.base.Seq {
 		if keep != noGrant && keep != unlimited {
 			keep += d.log.at(s.Tip).Used
 		}
@@ -165,7 +165,8 @@ func (d *Device) restate(f *protocol.Confirmation) {
 }
 
 // adviceIn returns how much an answer says to keep after its tip, and why, if it says.
-func adviceIn(f *protocol.Confirmation, q question) (keep protocol.Amount, why protocol.Code, given bool) {
+// Before version 5 of the rules, only the answer to a request does, and not while refills are stopped.
+func adviceIn(f *protocol.Confirmation, q question, rules int) (keep protocol.Amount, why protocol.Code, given bool) {
 	s, verdict := f.Result.Standing, f.Result.Code
 	switch why = protocol.Code(s.Why.String()); {
 	case s.Allowance > 0 && (verdict == protocol.Held || verdict == protocol.Barred && f.Outcome.Time >= s.Expires):
@@ -173,14 +174,15 @@ func adviceIn(f *protocol.Confirmation, q question) (keep protocol.Amount, why p
 			why = verdict
 		}
 		return noGrant, why, true
+	case s.Keep >= s.Allowance:
+		stopped := verdict == protocol.Paused || verdict == protocol.Suspended || verdict == protocol.Barred
+		return unlimited, why, rules >= 5 || q.Last != 0 && !stopped
 	case verdict == protocol.CapReached:
 		return s.Keep, why, true
-	case q.fetch > s.Allowance: // A payment that cannot be made moves no credit.
-		return 0, why, false
-	case s.Keep >= s.Allowance:
-		return unlimited, why, q.Last != 0
+	case q.fetch >= s.Allowance: // A fetch keeps all that it has won, and one that fails moves no credit.
+		return unlimited, why, q.fetch == s.Allowance
 	}
-	return max(s.Keep, q.fetch), why, !q.Outdated(s)
+	return s.Keep, why, rules >= 5 || !q.Outdated(s)
 }
 
 // Outdated reports whether an answer's advice rests on what the device used to spend: the offers are older than the request that won its grant.
@@ -192,19 +194,24 @@ func (p *Dispatch) Outdated(s *protocol.Standing) bool {
 type Bound struct {
 	protocol.Stamp
 	Tip  uint64
-	Most protocol.Amount
+	Most protocol.Amount // MaxAmount if it allows all of the grant
 	Why  protocol.Code
-	// Through is the last request whose grant the read can be about. 0 stands for any that the device has made.
+	// Through is the last request whose grant the read can be about. 0 leaves that to the device, for a read that it has just made.
 	Through uint64
 }
 
 // Obey takes in a Bound as it does an answer's advice.
 func (d *Device) Obey(b Bound) error {
 	return d.heed(b.Epoch, func() error {
-		if d.Life == inUse && d.log.base.Seq <= b.Tip && b.Tip <= d.log.end.Seq {
-			afterAnswers := place{Epoch: b.Epoch, Height: b.Height, Request: math.MaxUint64}
-			d.advise(advice{afterAnswers, cmp.Or(b.Through, d.LastRequest), d.log.at(b.Tip).Used + b.Most}, b.Why)
+		if d.Life != inUse || b.Tip < d.log.base.Seq || b.Tip > d.log.end.Seq {
+			return nil
 		}
+		afterAnswers := place{Epoch: b.Epoch, Height: b.Height, Request: math.MaxUint64}
+		a := advice{afterAnswers, cmp.Or(b.Through, d.grounds.Answer.Granted), unlimited}
+		if b.Most < protocol.MaxAmount { // A parcel that is still away may have won the grant that was read.
+			a.Through, a.Keep = cmp.Or(b.Through, d.LastRequest), d.log.at(b.Tip).Used+b.Most
+		}
+		d.advise(a, b.Why)
 		return nil
 	})
 }

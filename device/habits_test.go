@@ -83,7 +83,8 @@ func TestADeviceThatNearlyAlwaysHasSignalCarriesLittleAndAsksOnceForAPayment(t *
 	if status := p.sync(); status.Remaining != 17_000 || !status.Online {
 		t.Fatalf("%+v", status)
 	}
-	fixture.Must(p.Adopt(c.Confirm(fixture.Must(p.AskToPay(99_000)).Command)))
+	fetch := fixture.Must(p.AskToPay(99_000))
+	fixture.Must(p.AdoptFor(fetch, c.Confirm(fetch.Command)))
 	p.expectRemaining(99_000)
 	if r := p.claims(); r.Want != 0 || r.Fetch != 0 || r.Peak != 0 {
 		t.Fatalf("it goes on asking for %+v", r)

@@ -48,10 +48,10 @@ func (d *Device) OfferAll(room, asks int, need protocol.Amount) (offers []Offer,
 			return err
 		}
 		end := func(after uint64) uint64 { return min(d.log.end.Seq, after+protocol.MaxSegmentEntries) }
-		after, before := d.Confirmed, d.LastRequest
+		after, before, carried := d.Confirmed, d.LastRequest, protocol.Request{Carried: d.roster.Committee().Rules >= 5}
 		offers, sent = nil, Dispatch{At: d.Clock.Wall, Up: d.Clock.Up, LedgerTime: d.ledgerTime()}
 		for used := 0; end(after) < d.log.end.Seq && d.isCovered(); after = end(after) {
-			offer, next := d.offerAfter(protocol.Request{}, after, end(after)), d.offerAfter(protocol.Request{}, end(after), end(end(after)))
+			offer, next := d.offerAfter(carried, after, end(after)), d.offerAfter(carried, end(after), end(end(after)))
 			if used += len(offer.Command); used+len(next.Command) > room {
 				break
 			}
@@ -63,7 +63,7 @@ func (d *Device) OfferAll(room, asks int, need protocol.Amount) (offers []Offer,
 			if i == 1 && d.expired() && d.Life == inUse {
 				d.giveBack(d.Grant.Request, d.log.end.Used)
 			}
-			offers = append(offers, d.askAfter(0, min(need, protocol.MaxAmount), after, end(after)))
+			offers = append(offers, d.askAfter(carried, min(need, protocol.MaxAmount), after, end(after)))
 		}
 		if sent.Through = end(after); d.LastRequest > before {
 			sent.First, sent.Last, d.parcel = before+1, d.LastRequest, d.LastRequest

@@ -91,11 +91,9 @@ func TestAReceiptsTailReachesBackToItsGrantThoughLaterEntriesAreConfirmed(t *tes
 	payer.pay(shop, 1)
 	payer.sync()
 	payer.pay(shop, 2)
-	undatable := payer.ask()
-	for range len(payer.Requests) {
-		fixture.Must(payer.Ask(0))
-	}
-	fixture.Must(payer.Adopt(undatable))
+	unprovable := payer.ask()
+	unprovable.Outcome.Epoch++ // of a committee that the device does not know
+	fixture.Must(payer.Adopt(unprovable))
 	payer.restart()
 	receipt := fixture.Must(ParseReceipt(payer.pay(shop, 3).Receipt))
 	handIn := fixture.Must(fixture.New("Test", 7).Verifier.Verify(protocol.Command{HandIn: &receipt.Payment}.Encode(payer.Ledger)))

@@ -11,7 +11,6 @@ import (
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -88,9 +87,6 @@ func TestAPayersHurryDoesNotCutOffTheRefillAfterALoss(t *testing.T) {
 }
 
 func TestAPausedDeviceKeepsAGrantThatALossDidNotTake(t *testing.T) {
-	if knownbug.Shown(t, 2902, "the device can pay 0.00") {
-		return
-	}
 	w := newWorld(t)
 	w.plays("open ana 100.00", "add phone to ana")
 	phone := w.phones["phone"]
