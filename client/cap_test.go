@@ -151,18 +151,22 @@ func TestAnHonestDeviceComesThroughAnyChangesOfItsCap(t *testing.T) {
 	}
 }
 
-// A sync also gives back what a lowered limit lacks. A fetch is on its way to a payment, which that could block.
-func TestAFetchCutsAGrantOnlyToItsCap(t *testing.T) {
-	simulate(t, func(t *testing.T, n *network) {
-		phone, shop := n.newMember(1000), n.newMember(0)
-		phone.rank(protocol.CapDevice, 300)
-		n.Order(protocol.Action{Kind: protocol.SetLimit, Account: phone.account(), Amount: 100})
-		require.EqualValues(t, 300, fixture.Must(n.client().Fetch(n.soon(), phone.Device, 150)).Remaining)
-		require.EqualValues(t, 300, n.Account(phone.account()).Escrow)
-		fixture.Must(shop.Receive(phone.pay(shop, 150)))
-		require.Zero(t, phone.sync().Remaining, "the next sync gives the rest back")
-		shop.expectBalance(150)
-	})
+// A fetch renews a grant, so it must obey what a sync would.
+func TestAFetchCutsAGrantToItsCapAndItsLimitAndNoFurther(t *testing.T) {
+	for _, rules := range []int{4, protocol.NewestRules} {
+		for limit, want := range map[protocol.Amount]protocol.Amount{100: 100, 200: 200, 1000: 300} {
+			n := newNetwork(t)
+			n.Committee = ledgertest.Found(ledgertest.Options{Rules: rules})
+			phone, shop := n.newMember(1000), n.newMember(0)
+			phone.rank(protocol.CapDevice, 300)
+			n.Order(protocol.Action{Kind: protocol.SetLimit, Account: phone.account(), Amount: limit})
+			require.Equal(t, want, fixture.Must(n.client().Fetch(n.soon(), phone.Device, 150)).Remaining)
+			fixture.Must(shop.Receive(phone.pay(shop, want)))
+			require.Zero(t, phone.sync().Remaining)
+			require.Zero(t, n.Account(phone.account()).Escrow)
+			shop.expectBalance(want)
+		}
+	}
 }
 
 func TestADeviceThatOnlyReadsOfANewCapCutsItsGrant(t *testing.T) {

@@ -18,7 +18,6 @@ import (
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -180,22 +179,20 @@ func TestAGrantIsRenewedEvenIfWrongClocksMisorderTheParcels(t *testing.T) {
 	require.WithinDuration(t, n.Now().Add(14*aDay), x.Synced.Expires, time.Minute)
 }
 
-func TestAParcelThatALaterPaymentHasOvertakenSaysSoAndCostsNothing(t *testing.T) {
+func TestBeforeVersion5AParcelThatALaterPaymentHasOvertakenSaysSoAndCostsNothing(t *testing.T) {
 	n := newNetwork(t)
+	n.Committee = ledgertest.Found(ledgertest.Options{Rules: 4})
 	payer, shop := n.villager(1000), n.villager(0)
 	parcel := payer.pack()
 	shop.sell(payer, 10)
 	shop.settle(true)
 	x := payer.open(n.carry(parcel)[0])
-	require.Equal(t, protocol.StaleRequest, x.Synced.Refusal)
+	require.Equal(t, []any{protocol.StaleRequest, Overtaken}, []any{x.Synced.Refusal, x.Next})
 	require.EqualValues(t, []any{protocol.Amount(990), uint64(1)}, []any{x.Synced.Remaining, x.Synced.Confirmed})
 	require.Equal(t, protocol.OK, payer.trip().Synced.Refusal)
 }
 
 func TestAParcelWinsARefillThoughALaterPaymentHasOvertakenIt(t *testing.T) {
-	if knownbug.Shown(t, 3600, "won no refill") {
-		return
-	}
 	n := newNetwork(t)
 	stall, ferry := n.villager(10), n.villager(0)
 	stall.sell(n.villager(1000), 500)

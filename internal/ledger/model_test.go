@@ -366,7 +366,7 @@ func (m *model) keepHandset(h *handset, d *device.Device) *handset {
 	equal(m, err, nil)
 	h.report, h.next = m.command(string(offer.Command), offer.Command), map[any]*handset{}
 	inside := reflect.ValueOf(d).Elem()
-	key := fmt.Sprint(inside.FieldByName("core"), inside.FieldByName("log"), h.paid, h.sent)
+	key := fmt.Sprint(inside.FieldByName("core"), inside.FieldByName("grounds"), inside.FieldByName("log"), h.paid, h.sent)
 	if m.handsets[key] == nil {
 		m.handsets[key] = h
 	}
@@ -432,12 +432,23 @@ var actions = []*action{
 		return m.send(h, offer, err)
 	}},
 	{"gives back all but one", func(b *budget) *int8 { return &b.surrenders }, true, true, func(_ *model, _ *handset, d *device.Device) error {
-		for request := range uint64(16) { // whichever won its grant
-			if _, err := d.GiveBack(&p.Standing{Granted: request, Keep: 1}); err != nil {
-				return err
+		newest, err := p.DecodeConfirmation(d.Standing())
+		if err != nil { // it has had no answer
+			return nil
+		}
+		status, _ := d.Status()
+		unconfirmed, _ := d.Payments()
+		s := newest.Result.Standing
+		newest.Result.Code, s.Keep = p.OK, 1
+		for _, paid := range unconfirmed {
+			if paid.Seq > s.Tip {
+				s.Keep += paid.Amount
 			}
 		}
-		return nil
+		if status.Remaining > 1 {
+			_, err = d.Adopt(newest) // and its next offer gives the rest back
+		}
+		return err
 	}},
 	{"has its clock go a lifetime ahead", clockFaults, false, true, setClock(+fixture.Lifetime)},
 	{"has its clock set a lifetime back", clockFaults, false, false, setClock(-fixture.Lifetime)},
