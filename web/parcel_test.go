@@ -109,7 +109,7 @@ func TestLong_AStallWithNoSignalSpendsItsTakingsAfterANeighboursOneTrip(t *testi
 	payer.phone.PointCameraAt()
 	stall.phone.PointCameraAt(photographs...)
 	stall.Press("Parcels", "Open my reply")
-	stall.See("Your reply has synced this device", "116.00", "106.50") // as in any sync, a share of the 130.00 stays free
+	stall.See("This device has taken in your reply", "116.00", "106.50") // as in any sync, a share of the 130.00 stays free
 	stall.Inspect("reply-opened")
 	stall.phone.PointCameraAt()
 	stall.Press("Done")
@@ -142,7 +142,7 @@ func TestLong_AStallWithNoSignalSpendsItsTakingsAfterANeighboursOneTrip(t *testi
 	for name, m := range senders {
 		carrier.Press(name)
 		m.chooseFiles(carrier.saved(name))
-		m.See("Your reply has synced this device")
+		m.See("This device has taken in your reply")
 		carrier.Press("They have it")
 		m.Press("Done")
 		m.See("Confirmed")

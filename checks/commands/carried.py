@@ -47,8 +47,7 @@ def summary(r: dict) -> str:
     delivered = Counter(fate.get("error", "replies") for kind, fate, _ in fates(r) if kind == "good")
     stale = sum(t["said"].get("refill_refused") == "stale_request" for t in openings(r))
     return (f"{len(r['payments'])} payments; {len(r['deliveries'])} deliveries, the longest of {max(d['seconds'] for d in r['deliveries']):.0f} s, gave {dict(delivered)}; "
-            f"{len(list(openings(r)))} replies opened, {stale} of them stale, and {sum(excess(t, 'asked') > 1 for t in openings(r))} dated by the ledger; "
-            f"{len(r['faults'])} faults; lies: {dict(r['lies'])}")
+            f"{len(list(openings(r)))} replies opened, {stale} of them stale; {len(r['faults'])} faults; lies: {dict(r['lies'])}")
 
 
 @rule("village", lambda r: r["faults"].clear(), *(lambda r, lie=lie: r["lies"].pop(lie, None) for lie in LIES), lambda r: r.update(handover={"error": "unavailable"}))
@@ -107,15 +106,9 @@ def nothing_that_comes_late_takes_anything_away(r: dict) -> Iterator[str]:
                 best |= now
 
 
-def excess(t: dict, *dates: str) -> float:
-    return (t["expires"] or 0) - max(t[date] for date in dates) - LIFETIME
-
-
-@rule("village", lambda r: last_opening(r).update(expires=last_opening(r)["asked"] + LIFETIME + 2),
-      lambda r: (t := last_opening(r)).update(forgotten=t["asked"] + 9, expires=t["asked"] + LIFETIME + 11))
+@rule("village", lambda r: last_opening(r).update(expires=last_opening(r)["asked"] + LIFETIME + 2))
 def a_grant_counts_from_when_it_was_asked_for(r: dict) -> Iterator[str]:
-    """One that another request won, which the device has forgotten, counts from when the ledger made it."""
-    yield from (f"{t['file']} gave a grant {late:.1f} s too long" for t in openings(r) if (late := excess(t, "asked", "forgotten")) > 1)
+    yield from (f"{t['file']} gave a grant {t['expires'] - t['asked'] - LIFETIME:.1f} s too long" for t in openings(r) if (t["expires"] or 0) > t["asked"] + LIFETIME + 1)
 
 
 @rule("village", lambda r: stall(r)["received"].pop(), lambda r: stall(r)["received"][0].update(progress="saved"), lambda r: bump(stall(r)["last"], "receipts_waiting"),

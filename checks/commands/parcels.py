@@ -13,7 +13,6 @@ import time
 from collections import Counter
 from datetime import datetime
 from functools import partial
-from math import inf
 from pathlib import Path
 from typing import Iterator, Optional
 
@@ -76,8 +75,7 @@ class Villager(Person):
         self.folder, self.device = self.add_device(self.account, recovery)
         self.told: list[dict] = []
         self.inbox: list[dict] = []
-        self.asks: list[dict] = []  # when each pack or sync began and ended, when it was first sent, and when it was first answered
-        self.forgotten = 0.0  # the latest that the ledger can have made a grant which a reply gave it for a request that it had forgotten
+        self.asks: list[tuple[float, float]] = []  # when each pack or sync began and ended
         self.answered = 0.0  # when the newest reply that it has tried to open was made
         self.own = {"account": self.account, "device": self.device, "limit": limit, "cheats": False, "told": self.told}
         record["devices"].append(self.own)
@@ -86,13 +84,12 @@ class Villager(Person):
     def note(self, what: str, args: list[str], **facts: object) -> Optional[dict]:
         start, said = time.time(), self.w.run([*args, "--device", self.folder], kill_after=self.kill_after())
         if what in ("sync", "pack"):
-            self.asks.append({"began": start, "ended": time.time(), "sent": start if what == "sync" else inf,
-                              "answered": time.time() if what == "sync" and said and "error" not in said else inf})
+            self.asks.append((start, time.time()))
         if what == "sync":
             self.answered = time.time()
-        asked = max(ask["ended"] for ask in self.asks if ask["began"] <= self.answered)
+        asked = max(end for began, end in self.asks if began <= self.answered)
         expires = said and said.get("expires") and datetime.fromisoformat(said["expires"][:19] + "+00:00").timestamp()
-        self.told.append({"what": what, "end": time.time(), "said": said, "asked": asked, "forgotten": self.forgotten, "expires": expires, **facts})
+        self.told.append({"what": what, "end": time.time(), "said": said, "asked": asked, "expires": expires, **facts})
         return said
 
     def spend(self, to: "Villager", amount: int, shown: bool = True, folder: str = "") -> bool:
@@ -111,13 +108,10 @@ class Villager(Person):
         file = self.fresh("parcel")
         while self.note("pack", ["parcel", "pack", "--out", file, "--label", self.name]) is None:
             pass
-        return {"file": file, "kind": "good", "from": self, "ask": self.asks[-1]}
+        return {"file": file, "kind": "good", "from": self}
 
     def open_reply(self, reply: dict) -> Optional[dict]:
         self.answered = max(self.answered, reply["made"])
-        for i, ask in enumerate(self.asks[:-1]):  # It remembers the newest, and a reply dates its own. No request wins once a later one is answered.
-            if reply["kind"] == "good" and ask is not reply["ask"] and ask["sent"] <= reply["made"]:
-                self.forgotten = max(self.forgotten, min(reply["made"], *(later["answered"] for later in self.asks[i:])))
         return self.note("open", ["parcel", "open", reply["file"]], file=reply["file"], kind=reply["kind"])
 
 
@@ -140,13 +134,9 @@ class Story(business.Story):
     def deliver(self, parcels: list[dict], kill_after: Optional[float] = None) -> list[dict]:
         """Returns the parcels' replies, each with its sender."""
         out, rough, start = self.fresh("replies"), self.w.rough, time.time()
-        for ask in (p["ask"] for p in parcels if p["kind"] == "good"):
-            ask["sent"] = min(ask["sent"], start)
         said = self.w.run(["parcel", "deliver", *CHARTER, "--out", out, *(p["file"] for p in parcels)], kill_after=kill_after)
         self.record["deliveries"].append({"kinds": [p["kind"] for p in parcels], "said": said, "rough": rough, "seconds": time.time() - start})
         replies: list[dict] = [p | {"file": f"{out}/{p['file']}", "made": time.time()} for p in parcels if os.path.exists(self.w.path(f"{out}/{p['file']}"))]
-        for reply in replies:
-            reply["ask"]["answered"] = min(reply["ask"]["answered"], reply["made"])
         self.record["files"] += [Path(self.w.path(x["file"])).read_bytes().hex() for x in parcels + replies if x["kind"] == "good"]
         return replies
 

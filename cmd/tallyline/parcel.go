@@ -211,7 +211,8 @@ func openParcelCommand() *cobra.Command {
 		Long: `Check the reply to one of this device's parcels and apply it, with no network.
 
 The device is then refilled, informed and settled as by a sync. A reply may be
-opened late, twice or out of order: it never replaces what is newer.`,
+opened late, twice or out of order: it never replaces what is newer. If it has
+the device give credit back, that takes another parcel or a sync, and it says so.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
@@ -225,4 +226,16 @@ opened late, twice or out of order: it never replaces what is newer.`,
 		}
 		return syncResultOf(cmd, member.Account{Device: d}, r, nil, err != nil), nil
 	})
+}
+
+// printNextParcel says what a reply has left for another parcel to do.
+func printNextParcel(w io.Writer, next client.Next, unreleased protocol.Amount) {
+	switch next {
+	case client.Overtaken:
+		fmt.Fprintln(w, "No refill: something that this device did later reached the committee before the parcel. Send another parcel.")
+	case client.Renew:
+		fmt.Fprintln(w, "The reply brings no new grant that this device can use. Send another parcel, or sync, to ask for one.")
+	case client.Release:
+		fmt.Fprintf(w, "%s stays tied up on this device until it sends another parcel, or syncs.\n", unreleased)
+	}
 }

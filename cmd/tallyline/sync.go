@@ -88,7 +88,7 @@ func syncResultOf(cmd *cobra.Command, own member.Account, r client.Exchanged, st
 	lag, _ := own.Lag() // the sync met the same error
 	lag.Behind = failed || lag.History != nil
 	result := syncResult{
-		status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: bills, Standing: standing, Lag: lag,
+		status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Next: r.Next, unreleased: r.Synced.Unreleased, Bills: bills, Standing: standing, Lag: lag,
 		Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 	}
 	if r.Account != nil && !r.Account.SalesOnly {
@@ -166,6 +166,7 @@ type syncResult struct {
 	status
 	member.Lag                     // Behind says that it could not fetch or store all its news
 	Refusal    protocol.Code       `json:"refill_refused,omitzero"`
+	Next       client.Next         `json:"next_parcel,omitzero"`
 	Paid       []device.Received   `json:"receipts_paid,omitempty"`
 	Refused    []device.Received   `json:"receipts_refused,omitempty"`
 	Bills      []sales.PaidBill    `json:"bills_paid,omitempty"`
@@ -173,7 +174,8 @@ type syncResult struct {
 	HandedIn   int                 `json:"handed_in,omitzero"`
 	ComeBack   int                 `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
 	Balance    *protocol.Amount    `json:"balance,omitzero"`     // the account's, if signal lasted
-	tiedUp     protocol.Amount     // if no other device has credit to give back
+	unreleased protocol.Amount
+	tiedUp     protocol.Amount // if no other device has credit to give back
 }
 
 func (r syncResult) Text(w io.Writer) {
@@ -187,9 +189,10 @@ func (r syncResult) Text(w io.Writer) {
 	}
 	if r.Refusal == protocol.NoCredit && r.tiedUp > 0 {
 		fmt.Fprintf(w, "No refill: %s is tied up on devices that are lost or expired; `tallyline balance` says how it comes back.\n", r.tiedUp)
-	} else if r.Refusal != protocol.OK && r.Refusal != r.Stopped {
+	} else if r.Refusal != protocol.OK && r.Refusal != r.Stopped && r.Next != client.Renew && r.Next != client.Overtaken {
 		fmt.Fprintf(w, "No refill: %v.\n", r.Refusal.Err())
 	}
+	printNextParcel(w, r.Next, r.unreleased)
 	var sum protocol.Amount
 	var count int
 	for _, p := range r.Paid {

@@ -59,8 +59,8 @@ func (w *Wallet) PackParcel(_ context.Context, l Label) (Handed, error) {
 type Opened struct {
 	// AsOf is the time of its news. It is 0 if the device has had newer, or is no longer told any.
 	AsOf protocol.Time `json:"asOf"`
-	// Overtaken says that it has no refill, since a later payment of the device reached the ledger before the parcel.
-	Overtaken bool `json:"overtaken"`
+	// Next is what it has left for another parcel.
+	Next client.Next `json:"next"`
 }
 
 // OpenReply checks the reply to one of the wallet's own parcels, and applies it. It needs no network.
@@ -73,7 +73,7 @@ func (w *Wallet) OpenReply(_ context.Context, h Handed) (o Opened, err error) {
 		return o, protocol.Errorf(IsAParcel, "this is a parcel, and not its reply")
 	}
 	r, err := client.Open(w.device, file)
-	if o.Overtaken = r.Synced.Refusal == protocol.StaleRequest; r.Account != nil {
+	if o.Next = r.Next; r.Account != nil {
 		o.AsOf = r.Account.Time
 	}
 	return o, err

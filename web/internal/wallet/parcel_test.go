@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/app/qr"
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -98,7 +99,7 @@ func TestACarriersOwnSyncDoesNotOvertakeAParcelWheneverSignalComes(t *testing.T)
 		for err := errNoSignal; err != nil; {
 			_, err = carrier.Sync(t.Context(), SyncWish{})
 		}
-		require.False(t, carrier.handBack(id, ada).Overtaken)
+		require.Equal(t, client.Done, carrier.handBack(id, ada).Next)
 		require.EqualValues(t, 398_00, ada.view().Remaining, failures)
 		require.EqualValues(t, 2_00, carrier.view().Balance)
 	}
@@ -112,7 +113,7 @@ func TestAReplySaysThatItHasNoRefillIfALaterPaymentHasOvertakenItsParcel(t *test
 	shop.take(ada.pay(shop.ask("2"), 0), nil)
 	shop.sync()
 	carrier.deliver()
-	overtaken := carrier.handBack(id, ada).Overtaken
+	overtaken := carrier.handBack(id, ada).Next == client.Overtaken
 	require.Equal(t, ada.view().Remaining < 398_00, overtaken)
 }
 

@@ -8,10 +8,13 @@ import { chime } from "../chime.js";
 import { dated, money } from "../format.js";
 import { t } from "../language.js";
 import { codeCard, failure, form, verdict } from "../parts.js";
+import { explain } from "../problems.js";
 import { fileChooser, scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, follow, lastLabel, state } from "../state.js";
 import { syncSoon } from "../sync.js";
+import { whyStopped } from "./funds.js";
+import { lateOrders } from "./regular.js";
 
 /** @typedef {{text?: string, file?: string}} Handed a code's text, or a file's bytes in base64 */
 /** @typedef {{id: string, label: string, taken: number, state: "waiting" | "replied" | "undeliverable", why?: string}} Carried */
@@ -129,16 +132,19 @@ export function openReply(_, signal) {
   };
 }
 
-/** @param {{asOf: number, overtaken: boolean}} outcome */
-function opened({ asOf, overtaken }) {
-  chime(asOf && !overtaken ? "good" : "warn"); // both phones face each other, so nobody is watching this one
+/** @param {{asOf: number, next: "" | "release" | "renew" | "overtaken"}} outcome */
+function opened({ asOf, next }) {
+  const [stopped, late] = [whyStopped(), lateOrders()];
+  chime(asOf && !next && !stopped && late.length === 0 ? "good" : "warn"); // both phones face each other, so nobody is watching this one
   return {
     title: t.parcels.open,
     body: [
-      h("div", { role: "alert" }, asOf
-        ? verdict("good", "check", t.parcels.opened, h("p.soft", {}, t.parcels.asOf(dated(asOf))))
-        : verdict("info", "info", t.parcels.noNews, h("p.soft", {}, t.parcels.noNewsWhy))),
-      overtaken && notice("warn", t.parcels.overtaken),
+      h("div", { role: "alert" },
+        asOf > 0 && verdict("good", "check", t.parcels.opened, h("p.soft", {}, t.parcels.asOf(dated(asOf)))),
+        !asOf && !stopped && verdict("info", "info", t.parcels.noNews, h("p.soft", {}, t.parcels.noNewsWhy)),
+        stopped && notice("warn", explain(stopped))),
+      next && notice("warn", t.parcels.next[next]),
+      late,
       !state.receiveOnly && facts([t.home.balance, money(state.balance)], [t.home.canSpend, money(state.remaining)]),
       link("home", ".primary", t.done),
     ],
