@@ -18,7 +18,6 @@ import (
 	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -180,22 +179,20 @@ func TestAGrantIsRenewedEvenIfWrongClocksMisorderTheParcels(t *testing.T) {
 	require.WithinDuration(t, n.Now().Add(14*aDay), x.Synced.Expires, time.Minute)
 }
 
-func TestAParcelThatALaterPaymentHasOvertakenSaysSoAndCostsNothing(t *testing.T) {
+func TestBeforeVersion5AParcelThatALaterPaymentHasOvertakenSaysSoAndCostsNothing(t *testing.T) {
 	n := newNetwork(t)
+	n.Committee = ledgertest.Found(ledgertest.Options{Rules: 4})
 	payer, shop := n.villager(1000), n.villager(0)
 	parcel := payer.pack()
 	shop.sell(payer, 10)
 	shop.settle(true)
 	x := payer.open(n.carry(parcel)[0])
-	require.Equal(t, protocol.StaleRequest, x.Synced.Refusal)
+	require.Equal(t, []any{protocol.StaleRequest, Overtaken}, []any{x.Synced.Refusal, x.Next})
 	require.EqualValues(t, []any{protocol.Amount(990), uint64(1)}, []any{x.Synced.Remaining, x.Synced.Confirmed})
 	require.Equal(t, protocol.OK, payer.trip().Synced.Refusal)
 }
 
 func TestAParcelWinsARefillThoughALaterPaymentHasOvertakenIt(t *testing.T) {
-	if knownbug.Shown(t, 3600, "won no refill") {
-		return
-	}
 	n := newNetwork(t)
 	stall, ferry := n.villager(10), n.villager(0)
 	stall.sell(n.villager(1000), 500)
@@ -376,7 +373,7 @@ func TestParcelsMendWhatAnAcceptedLossHasTaken(t *testing.T) {
 	fixture.WantCode(t, err, protocol.Ahead)
 	require.Nil(t, x.Account, "its question was about the history that is lost")
 	fixture.WantCode(t, errOf(Open(payer.Device, lost)), protocol.Unavailable)
-	require.Zero(t, fixture.Must(payer.Status()).Remaining)
+	require.EqualValues(t, 700, fixture.Must(payer.Status()).Remaining, "the ledger has kept its earlier grant")
 	x = fixture.Must(Open(payer.Device, carry(fixture.Must(Pack(payer.Device, "")))))
 	require.EqualValues(t, []protocol.Amount{700, -300, 300}, []protocol.Amount{x.Synced.Remaining, x.Account.Balance, shop.balance()})
 }
