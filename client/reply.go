@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"slices"
 
 	"ferrowmere.coop/tallyline/device"
@@ -75,7 +74,6 @@ func (o *opener) open() error {
 	if o.Refilled && o.untold {
 		err = cmp.Or(err, d.Keep(nil, func(t *sales.Table) { o.tell(t, nil) }))
 	}
-	(*Client)(nil).heedOrders(context.Background(), o.exchange)
 	status, unread := d.Status()
 	o.Synced.Status, o.Waiting = status, status.Waiting
 	return cmp.Or(refused, err, unread)
@@ -85,7 +83,12 @@ func (o *opener) open() error {
 func (o *opener) takeRefill(late bool) error {
 	d := o.device
 	synced, standing, err := o.adopt(&o.reply.Sync, device.Offer{Through: o.sent.Through}, func(f *protocol.Confirmation) (device.Status, error) {
-		return d.AdoptCarried(f, o.sent)
+		if _, err := d.AdoptCarried(f, o.sent); err != nil {
+			return device.Status{}, err
+		} else if err := o.heedOrders(f.Result.Standing); err != nil {
+			return device.Status{}, err
+		}
+		return d.Status()
 	})
 	if err = synced.heedStop(err); err != nil {
 		return err
@@ -94,22 +97,34 @@ func (o *opener) takeRefill(late bool) error {
 	if late && synced.Stopped == protocol.OK || synced.Refusal == protocol.StaleRequest && standing.Granted >= o.sent.First {
 		synced.Refusal = protocol.OK
 	}
-	if synced.Balance = nil; standing.Keep < standing.Allowance && !late {
-		spare, err := d.GiveBack(standing)
-		if err != nil {
-			return err
-		}
-		synced.Remaining -= spare
-	}
-	o.Synced, o.Refilled, o.untold = synced, true, true
+	synced.Balance = nil
+	o.Synced, o.Next, o.Refilled, o.untold = synced, synced.next(), true, true
 	return nil
+}
+
+// heedOrders has the device obey the account that the reply shows, if the answer to its sync has no advice that counts by itself.
+func (o *opener) heedOrders(s *protocol.Standing) error {
+	if o.found.Update == nil || s.Granted == 0 {
+		return nil
+	}
+	account := &o.found.Update.Account
+	self, _ := DeviceIn(account, s.Device)
+	bound := boundIn(account, self, o.found.Roster.Epoch(), self.Cap)
+	switch bound.Through = s.Granted; {
+	case s.Keep >= s.Allowance && refillsStopped(account, self):
+	case s.Keep < s.Allowance && o.sent.Outdated(s) && bound.Most < self.Escrow: // That advice is not only about old habits.
+		bound.Tip, bound.Most = s.Tip, s.Keep
+	default:
+		return nil
+	}
+	return o.device.Obey(bound)
 }
 
 func (o *opener) takeAnswers() error {
 	if err := o.takeUpdate(); err != nil {
 		return err
 	}
-	for _, step := range []func() error{o.takeDoubts, o.takeRivals, o.resolveOwn} {
+	for _, step := range []func() error{o.takeStretches, o.takeDoubts, o.takeRivals, o.resolveOwn} {
 		if err := step(); err != nil && err != errNotCarried {
 			return err
 		}
@@ -176,6 +191,36 @@ func (o *opener) recall(settled []*receipt) error {
 			m.From, m.Entry = t.Credited(m.SpendID)
 		}
 	})
+}
+
+// takeStretches notes how far the ledger has got with each long receipt that is still open.
+func (o *opener) takeStretches() error {
+	reached := map[protocol.DeviceID]uint64{}
+	for name, view := range o.found.Spends {
+		if view.Confirmed && name.Entry == (protocol.ShortHash{}) {
+			reached[name.Device] = max(reached[name.Device], name.Seq)
+		}
+	}
+	if len(reached) == 0 {
+		return nil
+	}
+	kept, err := o.device.Unsettled()
+	if err != nil {
+		return err
+	}
+	for _, m := range kept {
+		if reached[m.Device] == 0 {
+			continue
+		}
+		stretches, _, err := o.device.HandIns(m)
+		if lacking := slices.DeleteFunc(stretches, func(c []byte) bool { return o.endOf(c) <= reached[m.Device] }); len(lacking) < len(stretches) {
+			err = o.device.Edit(func(t *sales.Table) { t.DropConfirmed(&m, len(lacking)) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // takeDoubts pursues the receipts that the parcel named, as far as the reply goes.
