@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 Found by: a model, while designing parcels.
 
@@ -10,8 +10,8 @@ Found by: a model, while designing parcels.
 
 **What is done.** Parcels that are delivered together cannot overtake each other: see [the design](../parcels.md#three-requests).
 
-**Why it is open.** A fix changes what a block does. A request would have to say that it is carried, and the ledger would then let it win though its log ends early. A backup's parcel could then win too, and raise the ledger's request number above the original's, which stops the original as a copy. That needs the stories of copies to be played again, for a loss of one trip.
+**Fix.** From version 5, a parcel's request says that it is carried, and wins though its log ends early. [The review](../review-of-parcels.md#bug-3600) had found no fix that leaves blocks alone, and [the design](../version-5.md#overtaken-parcels) says how the ledger still tells most backups from their originals.
 
-[The review](../review-of-parcels.md#bug-3600) found no fix that leaves blocks alone.
+**Tests.** `TestAParcelWinsARefillThoughALaterPaymentHasOvertakenIt`, in `client`, and in `internal/ledger` `TestAnOvertakenParcelWinsItsRefill`, `TestAnOvertakenParcelGivesBackJustWhatItSays` and `TestABackupsParcelWinsNothingOnceItsOriginalHasAskedFromLaterInTheLog`.
 
-**Test.** `TestAParcelWinsARefillThoughALaterPaymentHasOvertakenIt`, in `client`, is expected to fail.
+**Cost.** A backup's parcel can win if its original has paid since, but has not asked for a refill since it paid. Both then stop as copies, where only the backup did.
