@@ -21,4 +21,6 @@
 
 **Cost.** We timed `pay` of a request 15 times with each build, alternately, with the whole committee on two cores of a very busy machine. With one device the median rose from 0.11 to 0.19 s, and with two from 0.22 to 0.30 s. The slowest runs took 0.5 to 0.7 s with either build.
 
+A later change made [the check fail closed](failing-closed.md), which reverses the rows about a pledge with no answer and about half of the budget.
+
 The choices above were made by reasoning and held by the tests in `member/pledge_test.go`. No other design was built and timed.

@@ -23,5 +23,5 @@ What bounds it: a request over ten minutes old has no default amount, and a devi
 
 **Another reader.** The argument covers a device with no signal, and one whose answer comes too late, since a bounded wait cannot tell those apart. It did not cover two devices with signal that pay in the same moment, nor a device that is added after the account's only one has paid.
 
-**What is fixed.** Those two cases, by [a pledge and by always handing over](../paying-once.md). The first takes version 4 of the rules. A device that has used half of its budget makes no pledge, since the ledger keeps the rest for its spends.
+**What is fixed.** Those two cases, by [a pledge and by always handing over](../paying-once.md). The first takes version 4 of the rules. A late answer, a refused pledge and a device that has used half of its budget were [bug 4160](4160-the-check-before-paying-fails-open.md). What is left is a device that no node answers within 0.7 s, or no more than f at all.
 Each payer also gets the notice `overpaid` when it hears of the other's payment. A request that names no amount gives none. The tests are in `member/pledge_test.go`.
