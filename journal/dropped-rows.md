@@ -8,6 +8,7 @@
 | Lines that the check did not read, since the table had them | The payment fails if the table has since dropped any line from that time. | Reading them all would make each payment page through the day's sales. |
 | Whether a fetched old line becomes a row | It does, with no event. | We first kept it only in memory. That needed a second source of rows in each search, and a device that had just been told that a link was paid no longer knew it. |
 | When an old request needs signal | When its own date, as well as its reference's, is older than the window. | We first went by the reference alone. That refused a new request from a till that had long had no signal. |
+| Another program's reference, which has no date | The check reads from a day before the request's own date. With none, it reads the whole history, which can take a busy shop minutes, unless the member says to pay anyway. | It used to stop at the window, which is the same mistake again. |
 | An open bill | It keeps its rows, which are few. | Storing its round and sums beside them would be a second account of the same facts. |
 | What counts towards the window | All but the rows that have been passed over, and refused receipts. The count has a key of its own, so the table's format is the same. | Whether a row is kept cannot be told from that row, since it depends on the rest of its bill. |
 
@@ -21,4 +22,3 @@
 The lab's stories and markets were not played twice, since their devices keep no statement.
 
 **What is left.** The comparison found one more difference, which the random stories now leave out. If one program hears that a bill is paid, and no `sync` lists it before it leaves the window, then none does. `bills` and the service's events still have it. Keeping those marks would grow without end in a shop that uses only the service.
-A request that another program has made, with no date in its reference, is checked only as far back as the window, since the whole history of a busy shop takes minutes to read.

@@ -54,9 +54,12 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 	var account *protocol.AccountView
 	signal, err := c.Check(d.paceOf(ctx), d.waits(), func(ctx context.Context, c *client.Client, now protocol.Outcome) (err error) {
 		d.read = now
-		d.found, err = a.fetchSpends(ctx, c, now.Height, patience, protocol.Time(sales.BilledSince(d.Ref)*1000), func(e protocol.Entry) bool {
+		d.found, err = a.fetchSpends(ctx, c, now.Height, patience, d.payableSince(), func(e protocol.Entry) bool {
 			return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
 		})
+		if d.Anyway && d.found != nil {
+			d.found.Skipped = 0 // so that rows which are dropped meanwhile do not stop it
+		}
 		if err == nil {
 			account = a.accountNow(ctx, c, d.waits().Quiet)
 		}
@@ -69,6 +72,15 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 	d.paced = self.Heavy
 	d.pledges = d.answered && (account == nil || a.othersPayIn(account)) && a.Device.Roster().Committee().Rules >= 4
 	return d.answered
+}
+
+// payableSince returns how far back a request may have been paid. Another program's reference may have no date. It then goes by the
+// request's own, less a day for that program's clock, or else by the whole history, unless the member will pay anyway.
+func (d Draft) payableSince() protocol.Time {
+	if since := sales.BilledSince(d.Ref); since != 0 || d.Anyway {
+		return protocol.Time(since * 1000)
+	}
+	return max(1, d.Made.Add(-protocol.PeriodOf(24*time.Hour)))
 }
 
 // weigh sets what the device knows of a draft's earlier payments. A link is meant to be paid
@@ -108,7 +120,7 @@ func (a Account) accountNow(ctx context.Context, c *client.Client, patience time
 }
 
 // fetchSpends reads what the table lacks of the statement, from a time up to a height, and returns the spends that are wanted, even if it fails.
-// It leaves the other lines to the next sync, which must report them.
+// A time of 0 is the start of the window. It leaves the other lines to the next sync, which must report them.
 func (a Account) fetchSpends(ctx context.Context, c *client.Client, top uint64, patience time.Duration, made protocol.Time, wanted func(protocol.Entry) bool) (found *sales.Found, err error) {
 	if err := a.Device.Learn(c.Roster()); err != nil {
 		return nil, err
@@ -117,14 +129,12 @@ func (a Account) fetchSpends(ctx context.Context, c *client.Client, top uint64, 
 	if unread != nil {
 		known = sales.Statement{Epoch: c.Roster().Epoch()}
 	}
-	span, dated := sales.Gap{Top: top}, made != 0
-	if !dated { // Another program made the reference. It has no date, and is not worth the whole history.
+	span, found := sales.Gap{Top: top}, new(sales.Found)
+	if made == 0 {
 		made = known.Floor.At + 1
 	}
-	if found = new(sales.Found); known.HasSince(made) {
-		if span.Since = known.Top; dated {
-			found.Skipped = made
-		}
+	if known.HasSince(made) {
+		span.Since, found.Skipped = known.Top, made
 	}
 	ctx, cancel := client.Patiently(ctx, patience)
 	defer cancel()

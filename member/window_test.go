@@ -140,6 +140,19 @@ func TestACheckThatReliedOnRowsDoesNotPayOnceTheyAreDropped(t *testing.T) {
 	require.Equal(t, "already_paid", w.plays("phone pays q online"))
 }
 
+func TestARequestWhoseReferenceHasNoDateIsCheckedBeyondTheWindow(t *testing.T) {
+	for _, date := range []string{"&at=", "&unknown="} {
+		w := newWorld(t)
+		w.household()
+		q := w.requests["q"]
+		q.Text = strings.NewReplacer(q.Reference, "invoice-17", "&at=", date).Replace(q.Text)
+		w.requests["q"] = q
+		require.Equal(t, "0", w.plays("phone window -1", "tablet pays q online", "phone syncs", "wait 400h", "phone syncs", "phone lists"))
+		require.Equal(t, "unavailable", w.plays("phone pays q"))
+		require.Equal(t, "already_paid", w.plays("phone pays q online"))
+	}
+}
+
 func TestARefundKeepsItsBillAfterBothPaymentsHaveLeftTheWindow(t *testing.T) {
 	w := newWorld(t)
 	w.plays("open shop 100.00 till", "open ana 100.00 phone", "till window -1", "till bills 9.00 named invoice-17 as q", "phone pays q online as r", "till syncs", "till refunds r 2.00", "till syncs")

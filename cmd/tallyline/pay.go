@@ -84,9 +84,9 @@ only if the rows add up to that; a file that could be read in two ways needs it.
 			if err := payer.checkPayee(d, request.To); err != nil {
 				return bill, err
 			}
+			payer.request.Anyway = *anyway
 			payer.ask(d)
 			bill = payer.request
-			bill.Anyway = *anyway
 			if bill.Amount, err = amountToPay(bill, args, *part); err != nil {
 				return bill, err
 			}

@@ -270,7 +270,7 @@ func (t *Table) Unpaid(e protocol.Entry, made protocol.Time) (u Unpaid, owed pro
 	known := t.partsOf(e.To, first)
 	parts, since := sinceRound(round, known), max(made, protocol.Time(BilledSince(first)*1000))
 	all, old := tally(parts, due), due > 0 && made != 0 && t.Now > made.Add(ShowWithin)
-	u = Unpaid{Earlier: all.Paid, Most: protocol.MaxAmount, Dropped: len(known) == 0 && 0 < since && since <= t.Floor.At}
+	u = Unpaid{Earlier: all.Paid, Most: protocol.MaxAmount, Dropped: len(known) == 0 && t.Floor.At != 0 && since <= t.Floor.At}
 	if due > 0 {
 		_, u.Charged = t.chargedFor(e.To, first)
 	}
