@@ -6,10 +6,11 @@
 
 | Question | Choice | What lost |
 |---|---|---|
-| What signal is | More than f nodes answer within 3 s, after a first sign of one within 0.7 s. | One node's answer would let a liar put a question before every payment of a device that reaches nobody else. An open connection shows nothing, since it outlives its signal. Waiting for 2f+1 would fail open whenever the third node is slow. |
+| What signal is | More than f nodes answer within 6 s, after a first sign of one within 0.7 s. | One node's answer would let a liar put a question before every payment of a device that reaches nobody else. An open connection shows nothing, since it outlives its signal. Waiting for 2f+1 would fail open whenever the third node is slow. |
 | The read that was too short | It goes to f+1 nodes at once, at a counter. | Scaling the time before a second node is asked still gives a bad node some of it. Links and `serve` keep to one node at first, since they have 3 s or more, and a burst of theirs would use up each node's allowance for the account three times as fast. |
 | How far to read | To a certified block beyond which 2f+1 nodes have applied nothing. | The device used to wait for the highest block that any node claimed, and to give up on that after 700 ms. So a liar cost each payment 700 ms, and a slow certificate made the read too old. The new rule has no timer. |
-| A committee in reach with no quorum | The payment fails after about 4 s, and the member may say to pay anyway. | Paying unasked cannot be told from a committee that is only slow. |
+| A committee in reach with no quorum | The payment fails after about 7 s, and the member may say to pay anyway. | Paying unasked cannot be told from a committee that is only slow. |
+| How long to wait for each answer | 6 s, as for credit. | We began with 3 s, with which the figures below were taken. No payment came near that, but a shorter wait only asks the member sooner when the committee is slow. |
 | A refused pledge | The device tries again while the budget comes back, and then fails. | It used to pay, since its grant was good. |
 | An account's only device | It too needs the read. | Its last view of the account may be from before another device was added. |
 

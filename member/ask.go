@@ -18,7 +18,7 @@ import (
 const (
 	// A payer who may be standing at a counter has no signal if no node shows itself within quietAtCounter. Otherwise it waits
 	// answerAtCounter for each answer, which is long enough for the committee to pass over f bad nodes.
-	quietAtCounter, answerAtCounter = 700 * time.Millisecond, 3 * time.Second
+	quietAtCounter, answerAtCounter = 700 * time.Millisecond, client.FetchTimeout
 	// It waits for the payment's confirmation until it has waited allAtCounter in all, but for leastToTell in any case.
 	allAtCounter, leastToTell = 1300 * time.Millisecond, 300 * time.Millisecond
 )

@@ -62,7 +62,7 @@ func TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly(t *testing.T) {
 		code  protocol.Code
 	}{
 		"down": {0, protocol.OK}, "hanging": {700 * time.Millisecond, protocol.OK},
-		"slow": {5500 * time.Millisecond, protocol.Unavailable}, "stalled": {3700 * time.Millisecond, protocol.Unavailable},
+		"slow": {8500 * time.Millisecond, protocol.Unavailable}, "stalled": {6700 * time.Millisecond, protocol.Unavailable},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := newWorld(t)

@@ -10,6 +10,6 @@ Found by: a tester, at e5629717.
 
 **Fix.** [Only the committee's yes, or no signal at all,](../failing-closed.md) lets a payment go ahead unasked. At a counter each read goes to f+1 nodes at once. We found the same mistake in two more places. A device that had waited 700 ms for a block to be certified read an older one, and one that got through to fetch credit after a silent check paid with no check.
 
-**Cost.** When nodes are in reach and the committee cannot answer, the member waits about four seconds, and must then say to pay anyway. Under version 4 of the rules, so may the member of an account or a device that has reached a bound on pledges. A payment at a counter makes three copies of each read.
+**Cost.** When nodes are in reach and the committee cannot answer, the member waits about seven seconds, and must then say to pay anyway. Under version 4 of the rules, so may the member of an account or a device that has reached a bound on pledges. A payment at a counter makes three copies of each read.
 
 **Test.** Those in `member/check_test.go`, and `TestABadNetworkDelaysThePaymentOfARequestOnlyBriefly` and `TestALiarCannotUseUpTheTimeForAskingAboutARequest` in `member`.
