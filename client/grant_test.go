@@ -18,20 +18,21 @@ import (
 
 // One device pays, syncs, packs, fetches and reboots while orders come and go, and its answers arrive late, twice, out of order or never.
 // What it should be able to pay is worked out from the ledger's own books as each answer was given, and never from the answer's advice.
-func TestAGrantFollowsFromTheNewestAnswerHoweverAnswersArrive(t *testing.T) { playGrants(t, 0, 24) }
+func TestAGrantFollowsFromTheNewestAnswerHoweverAnswersArrive(t *testing.T) { playGrants(t, 0, 48) }
 
-func TestLong_AGrantFollowsFromTheNewestAnswerOnManySeeds(t *testing.T) { playGrants(t, 24, 400) }
+func TestLong_AGrantFollowsFromTheNewestAnswerOnManySeeds(t *testing.T) { playGrants(t, 48, 500) }
 
 func playGrants(t *testing.T, from, to uint64) {
 	for seed := from; seed < to; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			l := newGrantLife(t, seed)
-			for range 60 {
+			for step := range 60 {
 				l.step()
-				l.check()
+				if l.check(); step%20 == 19 {
+					l.checkEveryOrder()
+				}
 			}
-			l.checkEveryOrder()
 		})
 	}
 }
@@ -53,6 +54,8 @@ type grantLife struct {
 	n     *network
 	rng   *rand.Rand
 	rules int
+	// Each seed leaves out some kinds of step and of order, and favours others, or the commonest would hide the rest.
+	turns, orders []int
 
 	phone, shop, employer member
 	probe                 []byte // a report of the phone's that changes nothing
@@ -76,6 +79,13 @@ type grantLife struct {
 func newGrantLife(t *testing.T, seed uint64) *grantLife {
 	l := &grantLife{t: t, n: newNetwork(t), rng: rand.New(rand.NewPCG(seed, 76)), boot: seed % 3, used: []protocol.Amount{0}}
 	l.rules, l.asked, l.undated = []int{protocol.NewestRules, 4, 4, 1}[seed%4], map[uint64]time.Time{}, map[uint64]bool{}
+	for turn := range 26 {
+		always := turn == 0 || turn == 9 || turn == 13 || turn == 16 || turn == 20 // to pay, pack, deliver, open and order
+		if weight := l.rng.IntN(4); always || weight > 1 {
+			l.turns = append(l.turns, slices.Repeat([]int{turn}, 1+weight)...)
+		}
+	}
+	l.orders = l.rng.Perm(12)[:2+l.rng.IntN(6)]
 	l.n.Committee = ledgertest.Found(ledgertest.Options{Rules: l.rules})
 	l.shop, l.employer, l.phone = l.n.villager(0), l.n.villager(1e6), l.n.villager(1000)
 	l.probe = fixture.Must(l.phone.Report()).Command
@@ -97,7 +107,7 @@ func (l *grantLife) spent() protocol.Amount { return l.used[len(l.used)-1] }
 
 func (l *grantLife) step() {
 	n, phone := l.n, l.phone
-	switch turn := l.rng.IntN(26); {
+	switch turn := l.turns[l.rng.IntN(len(l.turns))]; {
 	case turn < 4:
 		l.pay()
 	case turn < 5 && l.pay():
@@ -159,7 +169,7 @@ func (l *grantLife) pay() bool {
 
 func (l *grantLife) order() {
 	action := protocol.Action{Account: l.phone.account()}
-	switch l.rng.IntN(12) {
+	switch l.orders[l.rng.IntN(len(l.orders))] {
 	case 0, 1, 2:
 		action.Kind, action.Amount = protocol.SetLimit, []protocol.Amount{50, 500, 1000, 3000}[l.rng.IntN(4)]
 	case 3, 4, 5:

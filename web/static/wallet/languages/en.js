@@ -167,7 +167,7 @@ export default {
     charged: (amount) => `The stewards have paid this seller ${amount} from your account, perhaps for this bill. Ask the seller what is due before you pay.`,
     inParts: (most) => `At most ${most} is left to pay. If another device has paid a part, show them its receipt first and scan their new code.`,
     confirm: (amount) => `Pay ${amount}`,
-    beingPaid: "Nothing was paid here. Another of your devices may be paying this request. Open the wallet on that device with signal, and see whether it has paid.",
+    beingPaid: "Nothing was paid here. Another of your devices may be paying this request, or may have paid it: this one could not make sure. If you have another, open the wallet there with signal, and see whether it has paid.",
     anyway: (amount) => `Pay ${amount} anyway`,
     justPaid: (amount, time) => `You already paid them ${amount} at ${time}. Do you want to pay a second time?`,
     seeThat: "No, show that payment",

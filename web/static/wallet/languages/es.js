@@ -167,7 +167,7 @@ export default {
     charged: (amount) => `Los gestores han pagado ${amount} de tu cuenta a este vendedor, quizá por esta factura. Pregúntale cuánto debes antes de pagar.`,
     inParts: (most) => `Quedan por pagar ${most} como mucho. Si otro dispositivo ha pagado una parte, muestra primero su recibo y escanea el código nuevo.`,
     confirm: (amount) => `Pagar ${amount}`,
-    beingPaid: "Aquí no se ha pagado nada. Puede que otro de tus dispositivos esté pagando este cobro. Abre la cartera en ese dispositivo con señal y mira si lo ha pagado.",
+    beingPaid: "Aquí no se ha pagado nada. Puede que otro de tus dispositivos esté pagando este cobro o ya lo haya pagado: este no ha podido comprobarlo. Si tienes otro, abre allí la cartera con señal y mira si lo ha pagado.",
     anyway: (amount) => `Pagar ${amount} de todos modos`,
     justPaid: (amount, time) => `Ya le has pagado ${amount} hace poco (${time}). ¿Quieres pagar por segunda vez?`,
     seeThat: "No, ver ese pago",
