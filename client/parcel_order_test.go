@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -45,6 +46,7 @@ func TestAnOldParcelsReplyDoesNotAgeTheGrantOfANewerOne(t *testing.T) {
 // The second parcel is overtaken, so its reply only restates the grant of the first.
 func TestRepliesThatChangePlacesStillBringTheRefill(t *testing.T) {
 	n := newNetwork(t)
+	n.Committee = ledgertest.Found(ledgertest.Options{Rules: 4}) // From version 5, it would win its own.
 	m, shop := n.villager(100), n.villager(0)
 	m.sell(n.villager(1000), 500)
 	n.Pass(10 * aDay)

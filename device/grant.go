@@ -109,7 +109,7 @@ func (s *state) giveBack(through uint64, keep ceiling) {
 // followAdvice gives back what advice has kept the device from paying, before it signs an offer.
 func (s *state) followAdvice() {
 	if s.Life == inUse && s.ceiling() < s.unadvised() {
-		s.giveBack(s.grounds.Answer.Granted, s.ceiling())
+		s.giveBack(max(s.grounds.Answer.Granted, s.grounds.Answer.Request), s.ceiling()) // The ledger has seen any later request, and it has won nothing.
 	}
 }
 
@@ -179,8 +179,10 @@ func adviceIn(f *protocol.Confirmation, q question, rules int) (keep protocol.Am
 		return unlimited, why, rules >= 5 || q.Last != 0 && !stopped
 	case verdict == protocol.CapReached:
 		return s.Keep, why, true
-	case q.fetch >= s.Allowance: // A fetch keeps all that it has won, and one that fails moves no credit.
-		return unlimited, why, q.fetch == s.Allowance
+	case q.fetch > s.Allowance: // A payment that cannot be made moves no credit.
+		return 0, why, false
+	case q.fetch == s.Allowance, q.fetch > 0 && verdict == protocol.OK && rules >= 5: // A fetch keeps what it wins, if that is surely within the limit.
+		return unlimited, why, true
 	}
 	return s.Keep, why, rules >= 5 || !q.Outdated(s)
 }

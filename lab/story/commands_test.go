@@ -34,14 +34,14 @@ func (w *world) slip(h *handset, _ *rand.Rand) {
 // fetch has a handset fetch for a payment that may or may not fit, which its member may or may not then make.
 func (w *world) fetch(h *handset, dice *rand.Rand) {
 	w.check()
-	before, want := w.screen(h), h.seen.want
+	before, want, overLimit := w.screen(h), h.seen.want, max(0, h.account.exposure-h.account.limit)
 	t := trip{errand: fetch, amount: max(1, pick(dice, 1, before.remaining+1, h.seen.escrow+h.account.free, h.seen.escrow+h.account.free+1)), luck: dice.Int64N(1000)}
 	v := w.visit(h, pick(dice, t, t, t.withMishap(dice)))
 	after := w.screen(h)
 	undisturbed := after.stopped == "" && h.copies == 0 && h.mustPay(w.now()) && !v.before.held
 	least := before.remaining
-	if v.answered { // only an answer can tell it to cut its grant to its cap
-		least = min(least, h.surelyAllowed(w.now()))
+	if v.answered { // only an answer can tell it to cut its grant to its cap, or by what a lowered limit lacks
+		least = min(least-overLimit, h.surelyAllowed(w.now()))
 	}
 	w.demand(after.remaining >= least || !undisturbed, "fetch_keeps", "%s had %d, fetched, and has %d", h, before.remaining, after.remaining)
 	w.demand(h.seen.want == want || h.seen.want == h.wants || h.copies > 0, "leaves_no_trace", "the ledger takes %s to want %d", h, h.seen.want)
