@@ -10,9 +10,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
@@ -253,4 +255,49 @@ func TestLong_OldBackupsSnapshotsAndAMirrorTogetherKeepEveryConfirmation(t *test
 	c.judge()
 	c.auditStopped(0)
 	c.auditStopped(3)
+}
+
+func TestLong_ANodeCallsTheCommitteeThatOnlyItsMirrorTellsItOf(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.startMirror()
+	c.trade()
+	c.Nodes[0].Stop()
+	putBack := c.snapshotOf(0)
+	c.start(0)
+	nodes := []protocol.Node{c.Roster.Charter.Nodes[0]}
+	for i := 4; i < 7; i++ {
+		nodes = append(nodes, fixture.Must(c.AddNode()))
+		m.letInAt(i)
+		c.start(i)
+	}
+	c.handOver(nodes)
+	c.awaitEpoch(1, 0, 4, 5, 6)
+	m.awaitLevel(4)
+	for _, gone := range c.Nodes[:4] {
+		gone.Kill()
+	}
+	putBack()
+	c.start(0)
+	c.await("it to vote", func() bool { h := c.health(0); return h.Epoch == 1 && h.State == api.Ready })
+}
+
+func TestLong_AMirrorStopsIfTheCommitteeHasGivenUpItsHandover(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.startMirror()
+	c.enrol()
+	rollBack := c.snapshot()
+	fixture.Must(c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward))
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	height := m.awaitLevel(0)
+	require.NoError(t, m.stop())
+	rollBack()
+	c.freeze(0, 1, 2, 3)
+	action, _, err := steward.PlanRecovery(c.ctx, c.transport, c.Roster, steward.Terms{AcceptLoss: true, WithoutMirrors: true})
+	require.NoError(t, err)
+	c.carryOut(c.signedOrder(action))
+
+	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Minute)
+	defer cancel()
+	require.ErrorIs(t, mirror.Run(ctx, m.Home, fixture.Must(membership.LoadRoster(m.Home)), m.address, slog.New(slog.DiscardHandler)), mirror.ErrOtherHistory)
+	require.GreaterOrEqual(t, m.certified(), height)
 }

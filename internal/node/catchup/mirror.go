@@ -9,7 +9,7 @@ import (
 )
 
 // MirrorTopics are all that a mirror may ask a node about.
-var MirrorTopics = []peer.Topic{TopicNews, TopicSpan, TopicRun, TopicBlock, TopicDigest, TopicOffer, TopicPiece}
+var MirrorTopics = []peer.Topic{TopicNews, TopicHandovers, TopicSpan, TopicRun, TopicBlock, TopicDigest, TopicOffer, TopicPiece}
 
 const (
 	// mirrorBytesPerSecond is a third of the narrowest line that a node may have.

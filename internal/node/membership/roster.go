@@ -40,6 +40,10 @@ type Membership struct {
 	caughtUp  atomic.Bool
 	following chan struct{} // one goroutine at a time changes the roster
 
+	// term ends when the node has turned to a later roster's peers. It is used while following is held.
+	term    context.Context
+	endTerm context.CancelFunc
+
 	// Set by Connect.
 	mesh   *peer.Mesh
 	peers  *catchup.Peers
@@ -49,6 +53,7 @@ type Membership struct {
 // New starts from the roster that LoadRoster read.
 func New(folder *home.Home, roster *protocol.Roster, r *replica.Replica, log *slog.Logger) *Membership {
 	m := &Membership{home: folder, key: folder.PublicKey(), replica: r, log: log, following: make(chan struct{}, 1)}
+	m.term, m.endTerm = context.WithCancel(context.Background())
 	m.roster.Store(roster)
 	m.former.Store(loadFormerPeers(folder))
 	return m
@@ -145,6 +150,8 @@ func (m *Membership) Follow(handovers ...protocol.Confirmation) error {
 	}
 	m.roster.Store(roster)
 	m.linkPeers()
+	m.endTerm()
+	m.term, m.endTerm = context.WithCancel(context.Background())
 	m.server.Announce()
 	m.log.Info("a new committee", "epoch", roster.Epoch(), "nodes", len(roster.Committee().Nodes), "rules", roster.Committee().Rules)
 	return nil
@@ -225,10 +232,21 @@ func (m *Membership) Retired() bool {
 	return false
 }
 
-// Hear listens to the peers until done is satisfied, or until they tell of a handover
-// that known lacks, which it follows.
+// Hear listens to the peers until done is satisfied, or until there is a handover that known lacks, which it follows.
+// The node may learn of that elsewhere, as from a mirror, and the peers that known names may all be gone.
 func (m *Membership) Hear(ctx context.Context, known *protocol.Roster, done func(catchup.News) bool) (catchup.News, error) {
-	news := m.peers.Listen(ctx, known, done)
+	listening, stop := context.WithCancel(ctx)
+	defer stop()
+	m.following <- struct{}{}
+	defer context.AfterFunc(m.term, stop)()
+	if m.Roster().Epoch() > known.Epoch() {
+		stop()
+	}
+	<-m.following
+	news := m.peers.Listen(listening, known, done)
+	if latest := m.Roster(); news.Roster.Epoch() == known.Epoch() && latest.Epoch() > known.Epoch() {
+		news.Roster, news.Enough = latest, false
+	}
 	return news, cmp.Or(m.Follow(news.Roster.HandoversSince(known.Epoch())...), ctx.Err())
 }
 

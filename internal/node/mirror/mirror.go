@@ -31,6 +31,8 @@ const (
 	fetchEvery, retryEvery = 200 * time.Millisecond, time.Second
 	// quietFor is longer than an idle committee goes without a block.
 	quietFor = time.Minute
+	// doubtAfter is how long the mirror waits for a higher certificate before it compares its handovers with the nodes'.
+	doubtAfter = 40 * time.Second
 )
 
 // ErrOtherHistory stops a mirror whose blocks may be the only record of what was lost.
@@ -66,7 +68,7 @@ func Run(ctx context.Context, folder *home.Home, roster *protocol.Roster, listen
 	}
 	defer m.mesh.Close()
 	lying := rate.Sometimes{Interval: time.Minute}
-	m.peers = catchup.ForMirror(m.mesh, func(from peer.ID) { lying.Do(func() { log.Warn("a node has sent something false", "key", from) }) })
+	m.peers = catchup.ForMirror(m.mesh, func(from peer.ID) { lying.Do(func() { log.Warn("a node has sent something false", "key", protocol.PublicKey(from).String()) }) })
 	m.kept.Store(within(roster, m.store.Height()))
 	m.server = catchup.Serve(m.mesh, m.store.Store, m.kept.Load, nil)
 	m.link(catchup.News{Roster: roster})
@@ -116,12 +118,32 @@ func (m *mirror) listen(ctx context.Context) error {
 			_, err := roster.BlockVerifier(roster.Epoch())
 			return err
 		}
-		m.link(m.peers.Listen(ctx, roster, func(news catchup.News) bool {
-			m.news.Store(&news)
-			return false
-		}))
+		news := m.hear(ctx, roster)
+		if news.Roster.Epoch() == roster.Epoch() { // A handover that was lost verifies for ever, and no later news does.
+			if rival := m.peers.Rival(ctx, roster, 0); rival != nil && rival.Epoch() <= m.kept.Load().Epoch() {
+				return ErrOtherHistory
+			} else if rival != nil {
+				news = catchup.News{Roster: rival}
+			}
+		}
+		m.link(news)
 	}
 	return ctx.Err()
+}
+
+// hear keeps the news up to date until there is a handover, or it has got no further for a while.
+func (m *mirror) hear(ctx context.Context, roster *protocol.Roster) catchup.News {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	quiet, height := time.AfterFunc(doubtAfter, stop), uint64(0)
+	defer quiet.Stop()
+	return m.peers.Listen(ctx, roster, func(news catchup.News) bool {
+		if m.news.Store(&news); news.Height() > height {
+			height = news.Height()
+			quiet.Reset(doubtAfter)
+		}
+		return false
+	})
 }
 
 // follow fetches what the news promises, and warns if nothing comes.
