@@ -42,6 +42,9 @@ type nonce struct {
 // carry moves messages over conn until the link ends.
 func (l *Link) carry(conn *tls.Conn) {
 	door.LimitUnsent(socket(conn))
+	if l.topic == probeTopic || l.topic == oldProbeTopic {
+		conn.NetConn().(*timedConn).noteArrivals(socket(conn), &l.arrived)
+	}
 	w := &writer{Link: l, out: bufio.NewWriterSize(conn, 16<<10)}
 	go func() { l.end(l.read(bufio.NewReader(conn))) }()
 	go w.run()

@@ -54,7 +54,7 @@ func (m *Mesh) answer(conn *door.Conn) {
 	ctx, cancel := context.WithTimeout(m.ctx, MaxTrip+maxSilence)
 	defer cancel()
 	conn.ExpectGreeting()
-	secure := tls.Server(conn, m.tls)
+	secure := tls.Server(&timedConn{Conn: conn}, m.tls)
 	if from, err := greet(ctx, secure); err == nil {
 		conn.Leave()
 		conn.Trust()
@@ -64,15 +64,16 @@ func (m *Mesh) answer(conn *door.Conn) {
 
 // awaitTurn paces handshakes. It comes after the caller's greeting, and before any work on it.
 func awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	return nil, hello.Conn.(*door.Conn).AwaitTurn()
+	return nil, untimed(hello.Conn).(*door.Conn).AwaitTurn()
 }
 
 // socket returns what is beneath a link's TLS, and beneath the door that it came through.
 func socket(conn *tls.Conn) net.Conn {
-	if entered, ok := conn.NetConn().(*door.Conn); ok {
+	beneath := untimed(conn.NetConn())
+	if entered, ok := beneath.(*door.Conn); ok {
 		return entered.Conn
 	}
-	return conn.NetConn()
+	return beneath
 }
 
 // greet learns who is calling, and about what.

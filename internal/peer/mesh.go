@@ -315,6 +315,13 @@ func (m *Mesh) Reaches(id ID) bool {
 	return m.carrying[id] > 0 && time.Since(m.dials[id].failed) > shutFor
 }
 
+// IsLinked reports whether any link to a peer is connected, whichever end has dialled it.
+func (m *Mesh) IsLinked(id ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.carrying[id] > 0
+}
+
 // IsCalledBy reports whether a link stands that a peer has opened on topic.
 func (m *Mesh) IsCalledBy(id ID, topic Topic) bool {
 	m.mu.Lock()
@@ -395,7 +402,7 @@ func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn
 	connected := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, connected.Sub(began)+maxSilence)
 	defer cancel()
-	conn := tls.Client(raw, config)
+	conn := tls.Client(&timedConn{Conn: raw}, config)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		err = writeGreeting(conn, to.topic)
 	}

@@ -2,13 +2,17 @@ package peer
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	probeTopic Topic = "round-trip"
+	// probeTopic takes an empty message. The answer is how many microseconds ago that reached the peer's machine, in four bytes.
+	probeTopic Topic = "line-trip"
+	// oldProbeTopic is for releases 1 to 4, whose answer is empty.
+	oldProbeTopic Topic = "round-trip"
 
 	probeEvery  = 25 * time.Millisecond // at most
 	targetQueue = 20 * time.Millisecond
@@ -18,23 +22,37 @@ const (
 
 // probes time round trips to the committee's nodes. Every one of them passes through this node's uplink, so a queue
 // there shows in all. Up to a third of the peers may answer early or late on purpose, or not at all.
+//
+// Only the time on the line counts. A busy node reads a packet tens of milliseconds after it came, and sending less
+// would not shorten that. So each end takes off the time since its kernel had the packet.
 type probes struct {
 	mesh *Mesh
 
 	mu    sync.Mutex
 	peers map[ID]*probe
+	// late is about the longest that this node has lately left an answer unread.
+	late time.Duration
 }
 
 type probe struct {
 	link           *Link
-	sent           time.Time // zero unless one is under way
+	due            chan struct{} // holds a token when the next is to be sent
+	sent           time.Time     // zero unless one is under way
 	last, shortest time.Duration
-	since          time.Time // over which shortest was taken; zero until the first answer
+	held           time.Duration // about the longest that the two nodes have lately held one
+	since          time.Time     // over which shortest was taken; zero until the first answer
 }
 
 func answerProbes(link *Link) {
 	for {
-		if _, err := link.Receive(link.ctx); err != nil || !link.Send([]byte{}) {
+		if _, err := link.Receive(link.ctx); err != nil {
+			return
+		}
+		answer := []byte{}
+		if link.topic == probeTopic {
+			answer = binary.BigEndian.AppendUint32(answer, uint32(link.waited().Microseconds()))
+		}
+		if !link.Send(answer) {
 			return
 		}
 	}
@@ -53,31 +71,79 @@ func (p *probes) send(ctx context.Context) {
 	}
 	for _, id := range ids {
 		r := p.peers[id]
-		if r == nil || r.link.Err() != nil && time.Since(r.link.opened) > maxSilence {
-			r = &probe{link: p.mesh.Dial(id, probeTopic)}
+		if topic := r.nextTopic(); topic != "" {
+			r = &probe{link: p.mesh.Dial(id, topic), due: make(chan struct{}, 1)}
 			p.peers[id] = r
-			go p.listen(ctx, r)
+			go p.run(ctx, r)
 		}
 		if r.sent.IsZero() {
-			r.sent = time.Now()
-			r.link.Send([]byte{})
+			raise(r.due)
 		}
 	}
 }
 
-func (p *probes) listen(ctx context.Context, r *probe) {
+// nextTopic says on which topic to dial a peer now, or "" for none. One that hangs up with no answer may be of an earlier release.
+func (r *probe) nextTopic() Topic {
+	switch {
+	case r == nil:
+		return probeTopic
+	case r.link.Err() == nil:
+		return ""
+	case r.link.topic == probeTopic && r.since.IsZero():
+		return oldProbeTopic
+	case time.Since(r.link.opened) > maxSilence:
+		return probeTopic
+	}
+	return ""
+}
+
+// run sends one peer's probes. Each peer has a goroutine for that, since Go runs next the goroutine that was woken last:
+// the link's writer then follows at once, however many others are waiting.
+func (p *probes) run(ctx context.Context, r *probe) {
 	defer r.link.Close()
 	for {
-		if _, err := r.link.Receive(ctx); err != nil {
+		select {
+		case <-r.due:
+		case <-r.link.ctx.Done():
+			return
+		case <-ctx.Done():
 			return
 		}
 		p.mu.Lock()
-		r.last, r.sent = time.Since(r.sent), time.Time{}
-		if r.shortest = min(r.shortest, r.last); time.Since(r.since) > forgetShortest {
-			r.shortest, r.since = r.last, time.Now()
-		}
+		r.sent = time.Now()
 		p.mu.Unlock()
+		r.link.Send([]byte{})
+		answer, err := r.link.Receive(ctx)
+		if err != nil {
+			return
+		}
+		trip, here, there := time.Since(r.sent), r.link.waited(), time.Duration(0)
+		if len(answer) == 4 {
+			there = time.Duration(binary.BigEndian.Uint32(answer)) * time.Microsecond
+		}
+		p.note(r, trip, here, there)
 	}
+}
+
+// note takes the time of a round trip, and how much of that each node took.
+func (p *probes) note(r *probe, trip, here, there time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if here+there > trip { // A clock has been set, or the peer lies.
+		here, there = 0, 0
+	}
+	r.last, r.sent = trip-here-there, time.Time{}
+	r.held, p.late = max(here+there, r.held-r.held/8), max(here, p.late-p.late/32)
+	if r.shortest = min(r.shortest, r.last); time.Since(r.since) > forgetShortest {
+		r.shortest, r.since = r.last, time.Now()
+	}
+}
+
+// lateness is about the longest that this node has lately taken to turn to a packet.
+func (p *probes) lateness() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.late
 }
 
 // queue is how much longer than their shortest the round trips now take.
@@ -86,7 +152,7 @@ func (p *probes) queue() (_ time.Duration, known bool) {
 		if r.sent.IsZero() {
 			return r.last - r.shortest
 		}
-		return max(r.last, time.Since(r.sent)) - r.shortest
+		return max(r.last, time.Since(r.sent)-2*r.held) - r.shortest // Either node may be holding it.
 	})
 }
 

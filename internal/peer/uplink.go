@@ -25,6 +25,8 @@ const (
 	leastSpare = 128 << 10
 	firstSpare = 3 << 20
 	mostSpare  = 1 << 30
+	// mostLate is how much of its time a busy node may make up for at once.
+	mostLate = 50 * time.Millisecond
 	// liarsSpare is for the replies to all known liars together. A node that was merely broken still gets that from each peer.
 	liarsSpare = 2 << 20
 
@@ -84,9 +86,9 @@ func (s *flow) release() { s.window <- true }
 func startUplink(m *Mesh) *uplink {
 	u := &uplink{mesh: m, spare: make(chan bool), pace: rate.NewLimiter(0, 0), wanted: make(chan struct{}, 1)}
 	u.liars = rate.NewLimiter(liarsSpare, 32*quantum)
-	u.setRate(firstSpare)
+	u.setRate(firstSpare, 0)
 	u.stretch.Store(1)
-	m.acceptors[probeTopic] = answerProbes
+	m.acceptors[probeTopic], m.acceptors[oldProbeTopic] = answerProbes, answerProbes
 	m.running.Go(func() { u.handOut(m.ctx) })
 	m.running.Go(func() {
 		for m.ctx.Err() == nil {
@@ -174,11 +176,12 @@ func (u *uplink) handOut(ctx context.Context) {
 	}
 }
 
-// setRate lets 5 ms' worth leave at once, as timers are coarse.
-func (u *uplink) setRate(perSecond float64) {
+// setRate lets some milliseconds' worth leave at once, as timers are coarse. A node that gets to its work late may send that much
+// more, or it would lose its rate for as long as it waited.
+func (u *uplink) setRate(perSecond float64, late time.Duration) {
 	perSecond = min(max(perSecond, leastSpare), mostSpare)
 	u.pace.SetLimit(rate.Limit(perSecond))
-	u.pace.SetBurst(max(int(perSecond/200), quantum))
+	u.pace.SetBurst(max(int(perSecond*(paceSlack+min(late, mostLate)).Seconds()), quantum))
 }
 
 // govern sets the spare rate, once a round trip, for as long as it is in use.
@@ -186,7 +189,7 @@ func (u *uplink) govern(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	// A fat line need not be found out again. On a thin one, the queue may have been somebody else's.
-	defer func() { u.setRate(max(float64(u.pace.Limit()), firstSpare)) }()
+	defer func() { u.setRate(max(float64(u.pace.Limit()), firstSpare), 0) }()
 	probes, control := &probes{mesh: u.mesh, peers: map[ID]*probe{}}, controller{}
 	for lastUsed := time.Now(); time.Since(lastUsed) < restAfter; {
 		if time.Since(lastUsed) > dozeAfter*probes.roundTrip() && !u.awaitUse(ctx, restAfter-time.Since(lastUsed)) {
@@ -204,9 +207,11 @@ func (u *uplink) govern(ctx context.Context) {
 		}
 		if queue, known := probes.queue(); known && used > 0 {
 			// A rate that is not being used has not been put to the test, and so must not grow.
-			if current, change := float64(u.pace.Limit()), control.change(queue); change < 1 || used > current/2 {
-				u.setRate(current * change)
+			current, change := float64(u.pace.Limit()), control.change(queue)
+			if used <= current/2 {
+				change = min(change, 1)
 			}
+			u.setRate(current*change, probes.lateness())
 		}
 	}
 	select {
