@@ -41,7 +41,7 @@ func (p *Peers) Excerpt(ctx context.Context, committee *protocol.Committee, at P
 		return nil, ErrNoneHas
 	}
 	return hedged(ctx, p, committee, request[[]byte]{
-		topic: TopicExcerpt, args: []uint64{at.Height, upTo, uint64(pace)}, goodRate: min(pace, leastPace) / 2,
+		topic: TopicExcerpt, args: []uint64{at.Height, upTo, uint64(p.excerptGauge.lift(pace))}, goodRate: min(pace, leastPace) / 2,
 		check: func(parts [][]byte) ([]byte, int, error) {
 			if !isOf(at, parts) {
 				return nil, 0, ErrNoneHas

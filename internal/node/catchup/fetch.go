@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -92,8 +93,9 @@ func (p *Peers) fetchSpan(ctx context.Context, news News, from Point) (*Span, er
 	}
 	consider(news.Certificate)
 	lossy := handoverBeforeLoss(news.Roster, from.Height)
-	span, err := hedged(ctx, p, news.Roster.Committee(), request[*Span]{
-		topic: TopicSpan, args: []uint64{from.Height + 1}, arrived: &p.spansArrived,
+	shared := &sharing{peers: p, news: news, from: from}
+	span, err := hedged(peer.Watching(ctx, shared.watch), p, news.Roster.Committee(), request[*Span]{
+		topic: TopicSpan, args: []uint64{from.Height + 1}, arrived: &p.spansArrived, together: shared.fetch,
 		check: func(parts [][]byte) (*Span, int, error) {
 			span, bytes, err := checkSpan(news.Roster, from.Outcome, parts)
 			if err == nil && len(span.Blocks) == 0 {
@@ -110,6 +112,8 @@ func (p *Peers) fetchSpan(ctx context.Context, news News, from Point) (*Span, er
 	})
 	if certificate := nearest.Load(); certificate != nil && errors.Is(err, ErrNoneHas) {
 		return &Span{Certificate: certificate}, nil
+	} else if err == nil {
+		shared.findSpoilers(span)
 	}
 	return span, err
 }

@@ -57,6 +57,8 @@ type request[T any] struct {
 	goodRate int64
 	// arrived, if set, counts the bytes of this request and of others that share the line with it.
 	arrived *atomic.Int64
+	// together, if set, gets the thing from all the peers at once. It is tried before another is asked for a copy of a slow reply.
+	together func(context.Context) (value T, ok bool)
 	// check verifies a reply, and says how many useful bytes it held.
 	check func(parts [][]byte) (value T, bytes int, err error)
 }
@@ -102,6 +104,8 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 			break
 		} else if ok && race.isDecidedBy(a) {
 			race.best = a
+			break
+		} else if !ok && r.together != nil && len(unasked) > 0 && race.isDecidedBeside(ctx, r.together, attempts) {
 			break
 		}
 	}
@@ -159,6 +163,31 @@ func (r *race[T]) isDecidedBy(a attempt[T]) bool {
 	return false
 }
 
+// isDecidedBeside has the attempts that are under way race against another way to get the thing, until that has ended.
+func (r *race[T]) isDecidedBeside(ctx context.Context, other func(context.Context) (T, bool), attempts <-chan attempt[T]) bool {
+	got := make(chan T, 1)
+	go func() {
+		if value, ok := other(ctx); ok {
+			got <- value
+		}
+		close(got)
+	}()
+	for {
+		select {
+		case value, ok := <-got:
+			if ok {
+				r.best = attempt[T]{value: value}
+			}
+			return ok
+		case a := <-attempts:
+			if r.isDecidedBy(a) {
+				r.best = a
+				return true
+			}
+		}
+	}
+}
+
 // mayGiveUp reports whether the committee's nodes that have yet to answer may all be liars.
 func (r *race[T]) mayGiveUp() bool {
 	silent := 0
@@ -177,9 +206,10 @@ func (r request[T]) try(ctx context.Context, p *Peers, id peer.ID, arrived *atom
 	if reply.err != nil {
 		return attempt[T]{from: id, err: reply.err}
 	}
+	took := time.Since(start)
 	value, bytes, err := r.check(reply.parts)
 	if err == nil {
-		speed := float64(bytes) / time.Since(start).Seconds()
+		speed := float64(bytes) / took.Seconds()
 		if p.speed.set(id, speed); bytes >= 1<<20 {
 			p.line.Store(max(p.line.Load(), int64(min(speed, bytesPerSecond))))
 		}

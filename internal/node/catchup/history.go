@@ -3,6 +3,8 @@ package catchup
 import (
 	"context"
 	"errors"
+	"math/bits"
+	"sync/atomic"
 
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
@@ -52,11 +54,24 @@ func (p *Peers) SparePace() int64 {
 	return 0
 }
 
+// A gauge lets the second, fourth, eighth and so on of some paced replies come at full speed. A paced reply can never show
+// that the line is wider than was thought, and the first thought is from when the node and its peers were busiest.
+type gauge struct{ paced atomic.Uint64 }
+
+func (g *gauge) lift(pace int64) int64 {
+	if pace == 0 {
+		return 0
+	} else if n := g.paced.Add(1); n > 1 && bits.OnesCount64(n) == 1 {
+		return 0
+	}
+	return pace
+}
+
 // History fetches some megabytes of the blocks that end at a point, and none below a height. The peer sends them at no more than
-// pace bytes a second, unless that is 0. If no node has them, it asks the mirrors.
+// pace bytes a second, unless that is 0 or the line is due to be gauged. If no node has them, it asks the mirrors.
 func (p *Peers) History(ctx context.Context, roster *protocol.Roster, first uint64, end Point, pace int64) (*History, error) {
 	r := request[*History]{
-		topic: TopicHistory, args: []uint64{end.Height, uint64(pace)}, goodRate: min(pace, leastPace) / 2,
+		topic: TopicHistory, args: []uint64{end.Height, uint64(p.historyGauge.lift(pace))}, goodRate: min(pace, leastPace) / 2,
 		check: func(parts [][]byte) (*History, int, error) { return checkHistory(roster, first, end, parts) },
 	}
 	h, err := hedged(ctx, p, roster.Committee(), r)

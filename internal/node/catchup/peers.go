@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,9 +32,12 @@ type Peers struct {
 	lies  func(from peer.ID)
 	speed speeds
 	// line is the most bytes a second at which a large reply has come. No liar can make that more than it is.
-	line atomic.Int64
+	line                       atomic.Int64
+	historyGauge, excerptGauge gauge
 	// spansArrived counts the bytes of all replies that bring spans.
 	spansArrived atomic.Int64
+	// spoilers has the peers whose share of a span has proved false.
+	spoilers sync.Map
 	// givenUp counts the fetches that were given up on slow peers, since the node last caught up.
 	givenUp atomic.Int32
 	// These count the times that askAll ran out of time, since it last heard enough. Each question has its own links, and
