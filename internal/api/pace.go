@@ -40,6 +40,10 @@ func (p *pace) next(gap time.Duration) time.Duration {
 	return p.last.Sub(now)
 }
 
+// A Shedder is a Service that knows when other nodes would serve its callers better. Those whom it has no time to tell
+// so are then hung up on, and go to another at once, where they would otherwise wait for seconds to be refused.
+type Shedder interface{ IsAside() bool }
+
 // A pacedListener lets callers in some time apart. The rest wait in the kernel's queue.
 //
 // A node that can confirm nothing has no load to set its pace, and refusing a crowd at full speed would leave it no time
@@ -49,6 +53,7 @@ type pacedListener struct {
 	net.Listener
 	gap      func() time.Duration
 	refusing func() bool // may be nil
+	shedder  Shedder     // likewise
 	pace     pace
 	returned atomic.Int32 // tickets
 }
@@ -65,7 +70,7 @@ func (p *pacedListener) Accept() (net.Conn, error) {
 	}
 	c, err := p.Listener.Accept()
 	if err == nil && p.isRefusing() {
-		c.(*door.Conn).BeginInTurn()
+		c.(*door.Conn).BeginInTurn(p.shedder != nil && p.shedder.IsAside())
 	}
 	return c, err
 }

@@ -44,6 +44,7 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 // speaks plain HTTP, which is for loopback.
 func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 	paced := &pacedListener{Listener: s.door.Listen(listener), gap: s.gap, refusing: s.Refusing}
+	paced.shedder, _ = s.service.(Shedder)
 	return s.serve(paced, config, paced)
 }
 

@@ -67,7 +67,7 @@ func (p *Pipeline) RunSession(ctx context.Context, floor uint64) error {
 
 func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifier, floor uint64) *Session {
 	s := &Session{
-		replica: p.Replica, members: p.Members, gate: p.Gate, recovery: p.Recovery, metrics: p.Metrics, lies: p.Lies, log: p.Log,
+		mesh: p.Mesh, replica: p.Replica, members: p.Members, gate: p.Gate, recovery: p.Recovery, metrics: p.Metrics, lies: p.Lies, log: p.Log,
 		roster: roster, verifier: verifier, credulous: p.Credulous, floor: floor, tempo: &p.tempo,
 		pending: admission.NewPending(p.Metrics, p.Gate),
 		clearer: membership.NewClearer(p.Prober, roster, verifier),

@@ -17,6 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/metrics"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/tempo"
 	"ferrowmere.coop/tallyline/protocol"
@@ -38,6 +39,7 @@ var errSessionOver = errors.New("the session is over")
 // A Session is one stretch of taking part in one committee: from having caught up
 // until a handover, or until the node has fallen behind again.
 type Session struct {
+	mesh     *peer.Mesh
 	replica  *replica.Replica
 	members  *membership.Membership
 	gate     *admission.Gate

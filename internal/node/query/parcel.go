@@ -16,7 +16,7 @@ import (
 // Deliver takes one step with a parcel. Until that has proved to be a device's, it costs about as much as a stranger's query, and waits in the same line.
 func (s *Service) Deliver(ctx context.Context, raw []byte, submit func(context.Context, []byte) ([]byte, error)) (said []byte, err error) {
 	defer func() { s.Metrics.CountRequest("parcel", err) }()
-	session, err := s.Serving()
+	session, err := s.linked()
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ const (
 // Wait seats a device until its statement has news, or advises it at once.
 func (s *Service) Wait(ctx context.Context, wait transport.Wait, caller api.Waiter) (_ transport.Advice, err error) {
 	defer func() { s.Metrics.CountRequest("wait", err) }()
-	if _, err := s.Serving(); err != nil {
+	if _, err := s.linked(); err != nil {
 		return transport.Advice{}, err
 	}
 	q, release, err := s.takeQuery(ctx, wait.Query)
@@ -86,7 +86,7 @@ func (s *Service) SpreadNews(ctx context.Context) error {
 	}
 	watchers := s.Gate.Watchers
 	for range throttle.Every(ctx, newsEvery) {
-		if _, err := s.Serving(); err != nil {
+		if _, err := s.linked(); err != nil {
 			watchers.SendAway()
 			continue
 		}

@@ -85,7 +85,11 @@ func (r *Rejoiner) replayUpTo(ctx context.Context, news catchup.News) (err error
 		err = r.replayStream(ctx, r.openStream(ctx, news, r.tip(), 1))
 	}
 	_, syncErr := r.Replica.Store.Sync()
-	r.Log.Info("caught up", "height", r.tip().Height, "took", time.Since(start))
+	if height := r.tip().Height; err == nil && height >= news.Height() {
+		r.Log.Info("caught up", "height", height, "took", time.Since(start))
+	} else {
+		r.Log.Info("stopped fetching blocks", "height", height, "committee", news.Height(), "reason", cmp.Or(err, catchup.ErrNoneHas))
+	}
 	if err != nil && ctx.Err() == nil {
 		return err
 	}

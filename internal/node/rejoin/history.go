@@ -15,19 +15,17 @@ import (
 // historyWaits is how long history waits for a node that neither votes nor gets any nearer to it. Its committee may have stopped.
 const historyWaits = 20 * time.Second
 
-// longestWayGiven is how long a rush holds up one step, which takes a few seconds. Ten members can fake a rush, and must not keep a node from its history.
-const longestWayGiven = 20 * time.Second
-
 // noteHurry keeps history off the line, which the node needs in order to vote.
 func (r *Rejoiner) noteHurry() { r.hurried.Store(new(time.Now())) }
 
-// awaitSpareLine returns once the node may fetch something that can wait, with the pace at which it may.
-func (r *Rejoiner) awaitSpareLine(ctx context.Context, hasVoted func() bool) (pace int64, _ error) {
+// awaitSpareLine returns once the node may fetch something that can wait, with the pace at which it may. The last such
+// fetch took so long.
+func (r *Rejoiner) awaitSpareLine(ctx context.Context, hasVoted func() bool, worked time.Duration) (pace int64, _ error) {
 	for {
 		if !r.Members.Seated() && r.Prober.HasCaughtUp() { // It has no votes to delay, and a change of committee may be waiting for it.
 			return 0, nil
 		} else if hasVoted() {
-			r.giveWay(ctx)
+			r.giveWay(ctx, worked)
 			r.noteHurry()
 			return r.Peers.SparePace(), nil
 		} else if time.Since(*r.hurried.Load()) >= historyWaits {
@@ -38,9 +36,10 @@ func (r *Rejoiner) awaitSpareLine(ctx context.Context, hasVoted func() bool) (pa
 	}
 }
 
-// giveWay comes before each step of the work on history, and waits for a rush to end.
-func (r *Rejoiner) giveWay(ctx context.Context) {
-	for began := time.Now(); r.Rush() && time.Since(began) < longestWayGiven && throttle.Sleep(ctx, retryEvery) == nil; {
+// giveWay comes between two steps of the work on history. In a rush it rests for as long as the last step took, and no
+// longer: a rush is when the other nodes most need this one to take its share of the reads, and ten members can fake one.
+func (r *Rejoiner) giveWay(ctx context.Context, worked time.Duration) {
+	for began := time.Now(); r.Rush() && time.Since(began) < worked && throttle.Sleep(ctx, retryEvery) == nil; {
 	}
 }
 
@@ -53,18 +52,19 @@ func (r *Rejoiner) FetchHistory(ctx context.Context, hasVoted func() bool) error
 	}
 	r.Log.Warn("the archive lacks history, which the node fetches once it votes", "blocks", s.Lacking())
 	r.noteHurry()
-	for pause := time.Duration(0); s.Lacking() > 0; {
+	for pause, worked := time.Duration(0), time.Duration(0); s.Lacking() > 0; {
 		if err := throttle.Sleep(ctx, pause); err != nil {
 			return err
 		}
-		pace, err := r.awaitSpareLine(ctx, hasVoted)
+		pace, err := r.awaitSpareLine(ctx, hasVoted, worked)
 		if err != nil {
 			return err
-		} else if pause = retryEvery; r.excerpting.Load() {
+		} else if pause, worked = retryEvery, 0; r.excerpting.Load() {
 			continue
 		}
+		step := time.Now()
 		if err := r.fillGap(ctx, pace); err == nil {
-			pause = 0
+			pause, worked = 0, time.Since(step)
 		} else if pause = time.Second; errors.Is(err, catchup.ErrNoneHas) || errors.Is(err, disk.ErrDamaged) {
 			r.Waiting.Do(func() { r.Log.Warn("cannot fetch more history yet", "blocks", s.Lacking(), "reason", err) })
 		} else {

@@ -24,7 +24,7 @@ func (r *Rejoiner) FetchRecentHistory(ctx context.Context, hasVoted func() bool)
 	s := r.Replica.Store
 	defer r.excerpting.Store(false)
 	r.hurried.CompareAndSwap(nil, new(time.Now()))
-	for pause := time.Duration(0); s.Reindexing(); {
+	for pause, worked := time.Duration(0), time.Duration(0); s.Reindexing(); {
 		if err := throttle.Sleep(ctx, pause); err != nil {
 			return err
 		} else if r.HasRecentHistory() { // The stewards may yet make grants last longer.
@@ -32,12 +32,13 @@ func (r *Rejoiner) FetchRecentHistory(ctx context.Context, hasVoted func() bool)
 			continue
 		}
 		r.excerpting.Store(pause == 0)
-		pace, err := r.awaitSpareLine(ctx, hasVoted)
+		pace, err := r.awaitSpareLine(ctx, hasVoted, worked)
 		if err != nil {
 			return err
 		}
+		step := time.Now()
 		postings, err := r.fetchExcerpt(ctx, pace)
-		if err != nil {
+		if worked = time.Since(step); err != nil {
 			if r.excerpting.Swap(false) && ctx.Err() == nil {
 				r.Log.Warn("cannot fetch more recent history yet", "reason", err)
 			}

@@ -41,6 +41,9 @@ func (s *scene) loseIndex() {
 // stepsPerLifetime is how many of the excerpts that serveExcerpts makes up go back a grant's lifetime.
 const stepsPerLifetime = 10
 
+// excerptTakes is how long the peers take over each.
+const excerptTakes = 2 * time.Second
+
 // serveExcerpts has the peers give one posting at a time, of a great many. It returns a count of those that were fetched.
 func (s *scene) serveExcerpts() *atomic.Int32 {
 	const last = 500
@@ -53,6 +56,7 @@ func (s *scene) serveExcerpts() *atomic.Int32 {
 	}
 	for _, mesh := range s.meshes[1:] {
 		mesh.Serve(catchup.TopicExcerptDigest, func(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {
+			time.Sleep(excerptTakes)
 			return catchup.Pack([][]byte{tip.Outcome[:], new(protocol.HashOf(excerpt(request)))[:]}), nil
 		})
 		mesh.Serve(catchup.TopicExcerpt, func(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {
@@ -81,12 +85,15 @@ func TestRecentHistoryWaitsForPeersSlowsInARushAndStopsAtAGrantsLifetime(t *test
 
 		rush.Store(true)
 		fetched := s.serveExcerpts()
-		time.Sleep(excerptPause + 3*longestWayGiven + time.Second)
-		require.EqualValues(t, 3, fetched.Load(), "a rush lets one step through at a time")
+		for began := time.Now(); fetched.Load() == 0; time.Sleep(time.Millisecond) {
+			require.Less(t, time.Since(began), excerptPause+2*excerptTakes)
+		}
+		time.Sleep(5 * excerptTakes)
+		require.EqualValues(t, 3, fetched.Load(), "a rush leaves history half of the time")
 		require.False(t, s.HasRecentHistory())
 
 		rush.Store(false)
-		time.Sleep(time.Minute)
+		time.Sleep((stepsPerLifetime - 3) * excerptTakes * 11 / 10)
 		require.True(t, s.HasRecentHistory())
 		require.EqualValues(t, stepsPerLifetime, fetched.Load())
 		require.False(t, s.excerpting.Load(), "old blocks are kept waiting")

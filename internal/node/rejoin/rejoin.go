@@ -124,7 +124,8 @@ func (r *Rejoiner) Load(ctx context.Context) error {
 // Reindex builds the index, if Load has left it behind. The node takes part meanwhile, and learns of handovers that way.
 func (r *Rejoiner) Reindex(ctx context.Context) error {
 	verifiers := protocol.Verifiers(func(epoch uint32) (protocol.Verifier, error) { return r.Members.Roster().BlockVerifier(epoch) })
-	return r.Replica.Store.Reindex(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.FetchBlocks, GiveWay: r.giveWay})
+	afterASecond := func(ctx context.Context) { r.giveWay(ctx, time.Second) }
+	return r.Replica.Store.Reindex(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.FetchBlocks, GiveWay: afterASecond})
 }
 
 func (r *Rejoiner) awaitBlocks(ctx context.Context, height uint64) ([][]byte, error) {

@@ -49,6 +49,9 @@ const (
 
 	// turnGap is how far apart strangers' turns are, once they have used up a second's worth.
 	turnGap = 2 * time.Millisecond
+	// A node that sheds its callers gives turns sheddingGap apart, which is about a tenth of a core. It hangs up on a caller
+	// that has had none within sheddingWait, which is sooner than a device would call a second node.
+	sheddingGap, sheddingWait = 5 * time.Millisecond, 250 * time.Millisecond
 	// freeRequests is how many requests in a row may prove no key before a connection has to take turns.
 	freeRequests = 3
 )
@@ -340,6 +343,7 @@ type Conn struct {
 	unproved          int       // requests since the last that proved a key
 
 	needsTurn atomic.Bool
+	shed      atomic.Bool  // that turn comes soon or never
 	mayRead   atomic.Int64 // bytes, until a parser has made something of them
 
 	ctx    context.Context // ends when it loses its place
@@ -409,7 +413,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	c.mayRead.Add(-int64(n))
 	c.pay(n)
 	if n > 0 && c.needsTurn.Swap(false) {
-		if c.AwaitTurn() != nil || gone(c.Conn) {
+		if c.awaitFirstTurn() != nil || gone(c.Conn) {
 			return 0, net.ErrClosed
 		}
 		c.Excuse()
@@ -418,7 +422,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 }
 
 // BeginInTurn makes the caller's first bytes wait for a turn. A caller that sends none takes none.
-func (c *Conn) BeginInTurn() { c.needsTurn.Store(true) }
+// If the caller is to be shed, its read fails unless that turn comes soon.
+func (c *Conn) BeginInTurn(shed bool) { c.shed.Store(shed); c.needsTurn.Store(true) }
+
+func (c *Conn) awaitFirstTurn() error {
+	if !c.shed.Load() {
+		return c.AwaitTurn()
+	}
+	soon, cancel := context.WithTimeout(c.ctx, sheddingWait)
+	defer cancel()
+	return c.awaitTurn(soon, sheddingGap)
+}
 
 func (c *Conn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
@@ -508,9 +522,11 @@ func (c *Conn) Idle() {
 }
 
 // AwaitTurn waits until the node may work for a stranger. Networks, and then connections, share the turns evenly.
-func (c *Conn) AwaitTurn() error {
-	return c.door.turns.Do(c.ctx, throttle.Ordinary, c.Names(), func() {
-		c.door.pace.Charge(c.door, turnGap, time.Now())
+func (c *Conn) AwaitTurn() error { return c.awaitTurn(c.ctx, turnGap) }
+
+func (c *Conn) awaitTurn(ctx context.Context, gap time.Duration) error {
+	return c.door.turns.Do(ctx, throttle.Ordinary, c.Names(), func() {
+		c.door.pace.Charge(c.door, gap, time.Now())
 		if wait := c.door.pace.Take(c.door, 0, time.Now()); wait > 0 {
 			throttle.Sleep(c.ctx, wait)
 		}
