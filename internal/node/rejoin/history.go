@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // historyWaits is how long history waits for a node that neither votes nor gets any nearer to it. Its committee may have stopped.
@@ -27,13 +28,33 @@ func (r *Rejoiner) awaitSpareLine(ctx context.Context, hasVoted func() bool, wor
 		} else if hasVoted() {
 			r.giveWay(ctx, worked)
 			r.noteHurry()
-			return r.Peers.SparePace(), nil
+			return r.sparePace(), nil
 		} else if time.Since(*r.hurried.Load()) >= historyWaits {
-			return r.Peers.SparePace(), nil
+			return r.sparePace(), nil
 		} else if err := throttle.Sleep(ctx, retryEvery); err != nil {
 			return 0, err
 		}
 	}
+}
+
+// sparePace is what one of the two fetches of history may take of the line.
+func (r *Rejoiner) sparePace() int64 {
+	if r.sideBySide.Load() && r.excerpting.Load() {
+		return r.Peers.SparePace() / 2
+	}
+	return r.Peers.SparePace()
+}
+
+// indexEnd is the time of the last block in the whole index, or the ledger's founding if that cannot be read.
+func (r *Rejoiner) indexEnd() protocol.Time {
+	if s := r.Replica.Store; s.History.Height() > 0 {
+		for block, err := range s.Blocks(s.History.Height()) {
+			if err == nil {
+				return block.Time
+			}
+		}
+	}
+	return r.Members.Roster().Charter.Founded
 }
 
 // giveWay comes between two steps of the work on history. In a rush it rests for as long as the last step took, and no
@@ -52,14 +73,19 @@ func (r *Rejoiner) FetchHistory(ctx context.Context, hasVoted func() bool) error
 	}
 	r.Log.Warn("the archive lacks history, which the node fetches once it votes", "blocks", s.Lacking())
 	r.noteHurry()
+	defer r.sideBySide.Store(false)
+	indexEnd := r.indexEnd()
 	for pause, worked := time.Duration(0), time.Duration(0); s.Lacking() > 0; {
 		if err := throttle.Sleep(ctx, pause); err != nil {
 			return err
 		}
+		// If the node lacks no more than a grant's lifetime, the excerpts bring the very history that the blocks do. Either
+		// may be the quicker, since the postings of long logs are five times the size of their blocks.
+		r.sideBySide.Store(indexEnd >= r.Replica.Tip().Time.Add(-r.Members.Roster().Committee().GrantLifetime))
 		pace, err := r.awaitSpareLine(ctx, hasVoted, worked)
 		if err != nil {
 			return err
-		} else if pause, worked = retryEvery, 0; r.excerpting.Load() {
+		} else if pause, worked = retryEvery, 0; r.excerpting.Load() && !r.sideBySide.Load() {
 			continue
 		}
 		step := time.Now()

@@ -57,8 +57,8 @@ type Rejoiner struct {
 
 	transfer atomic.Pointer[Transfer]
 	hurried  atomic.Pointer[time.Time] // when the node last voted, or got nearer to that
-	// excerpting keeps old blocks off the line while recent postings are coming.
-	excerpting atomic.Bool
+	// excerpting keeps old blocks off the line while recent postings are coming, unless the two are sideBySide.
+	excerpting, sideBySide atomic.Bool
 
 	early    *stream       // begun while the ledger was loading
 	joined   bool          // it has caught up once, since it started
