@@ -66,13 +66,12 @@ func (g grounds) ceiling(released uint64, used protocol.Amount) ceiling {
 	return min(g.Stated, max(keep, used))
 }
 
-// decide brings Grant into line with its grounds. Nothing else changes its size.
+// decide brings Grant into line with its grounds. Nothing else changes its size. The caller notes the core.
 func (s *state) decide() {
 	s.Grant.Request, s.Grant.Allowance = 0, 0
 	if most := s.grounds.ceiling(s.Released, s.log.end.Used); most != noGrant {
 		s.Grant.Request, s.Grant.Allowance = s.grounds.Answer.Granted, most-s.Grant.UsedAtTip
 	}
-	s.noteCore()
 }
 
 // ceiling is that of Grant.
@@ -104,6 +103,7 @@ func (s *state) giveBack(through uint64, keep ceiling) {
 		s.Grant = grant{}
 	}
 	s.decide()
+	s.noteCore()
 }
 
 // followAdvice gives back what advice has kept the device from paying, before it signs an offer.
@@ -214,6 +214,7 @@ func (d *Device) Obey(b Bound) error {
 			a.Through, a.Keep = cmp.Or(b.Through, d.LastRequest), d.log.at(b.Tip).Used+b.Most
 		}
 		d.advise(a, b.Why)
+		d.noteCore()
 		return nil
 	})
 }

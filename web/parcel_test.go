@@ -333,3 +333,19 @@ func (m *member) timeScans(b *testing.B, what, screen string, h wallet.Handed) {
 	b.ReportMetric(times[scenes/2], what+"-median-s")
 	b.ReportMetric(times[scenes-1], what+"-worst-s")
 }
+
+func TestLong_AReplySaysThatItsDeviceIsLostAndWhatIsLeftToDo(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada", 100_00)
+	ada.phone.SetOnline(false)
+	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: ada.key.Account, Device: c.Account(ada.key.Account).Devices[0].Device})
+	ada.Press("Parcels", "Send a parcel")
+	ada.Type("Your name", "Ada")
+	ada.Press("Show my parcel")
+	delivered := c.Client.Deliver(t.Context(), [][]byte{fixture.Must(os.ReadFile(ada.saved("parcel")))})[0]
+	require.NoError(t, delivered.Err)
+	ada.Press("Done", "Parcels", "Open my reply")
+	ada.chooseFiles(fileOf(t, "reply", delivered.Reply))
+	ada.See("This device was reported lost", "stays tied up on this device until you send another parcel")
+	require.NotContains(t, ada.Text(), "no newer balance")
+}

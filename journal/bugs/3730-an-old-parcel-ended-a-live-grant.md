@@ -13,3 +13,5 @@ Found by: a model, with [the village](../a-village-with-a-carrier.md) and its ou
 **Test.** `TestAnOldParcelsReplyDoesNotBringAGrantsEndForward`, in `client`.
 
 **Cost.** None. The grant still ends no later on the device than at the ledger.
+
+**Since then,** a device [remembers when it packed each parcel](../one-rule-for-grants.md), and that has replaced this fix.

@@ -15,3 +15,5 @@ There were two smaller forms. If a later reply only restated an earlier parcel's
 That date is as good as the device's estimate of the ledger's time. It is late only if that estimate lags and is over an hour from the clock, and then by that lag.
 
 **Tests.** `TestAnOldParcelsReplyDoesNotAgeTheGrantOfANewerOne`, `TestRepliesThatChangePlacesStillBringTheRefill` and `TestARestoredBackupDatesAGrantByTheParcelThatWonIt`, in `client`.
+
+**Since then,** a device [remembers when it packed each parcel](../one-rule-for-grants.md), and that has replaced this fix.

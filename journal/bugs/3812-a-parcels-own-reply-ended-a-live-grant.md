@@ -10,6 +10,8 @@ Found by: a model, in [the review of the last changes](../review-of-the-last-cha
 
 **Fix.** No carried grant starts before the one that it renews. The ledger made it later, so it still ends no later on the device than there.
 
-**Test.** `TestAParcelsOwnReplyDoesNotEndAGrantThatTheLedgerDated`, in `client`.
+**Test.** `TestNoReplyBringsAGrantsEndForward`, in `client`.
 
 **Second reader.** Another model failed to break the fix. In [1,000 random orders](3980-a-lagging-estimate-lengthened-a-grant.md), no reply brought a live grant's end forward. A clock that had stood still did not make the new grant younger than its reply proved, and a suspended account's ordinary sync did not end the grant either.
+
+**Since then,** a device [remembers when it packed each parcel](../one-rule-for-grants.md), and that has replaced this fix.

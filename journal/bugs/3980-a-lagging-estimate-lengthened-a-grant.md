@@ -24,3 +24,5 @@ We also played 250 random orders of 40 steps that packed, forgot, waited, delive
 | Right, with an uptime and reboots | 4 | 0 |
 | Three hours fast | 5 | 0 |
 | 400 days fast, with no lag | 0 | 0 |
+
+**Since then,** a device [remembers when it packed each parcel](../one-rule-for-grants.md), and that has replaced this fix.
