@@ -12,7 +12,7 @@ And `keep` was the whole advice: for a lowered limit, the member's setting and t
 
 **Fix.** The ledger tells a device that fetches, and is above its cap, to keep all that the cap allows. The next ordinary sync asks for the rest.
 
-**Tests.** `TestAFetchCutsAGrantOnlyToItsCap` and `TestTheStoriesThatFoundBugsNowHold` fail without the fix. No check was changed.
+**Tests.** `TestAFetchCutsAGrantToItsCapAndItsLimitAndNoFurther` and `TestTheStoriesThatFoundBugsNowHold` fail without the fix. No check was changed.
 
 **Cost.** A lowered limit reaches such a device one sync later, as it does any other that fetches. `keep` and `why` change in this one answer; no format does.
 
@@ -20,3 +20,5 @@ And `keep` was the whole advice: for a lowered limit, the member's setting and t
 
 **Tester.** On seven real nodes, a device missed the answer that gave it 800, was capped at 300, and had its limit lowered to 100. `pay --fetch` of 150 went through, and the sync after it gave the rest back. Both tests fail without the fix, for the stated reason, and 1,500 new stories passed with it.
 The cost is a little more than the page says: the answer is recorded in its block, under the same version of the rules, so a build without the fix fails the audit of an archive that has such a fetch. That is allowed only because there has been no release.
+
+**Since then,** a fetch obeys a lowered limit too, since it [renews the grant](../one-rule-for-grants.md). It still gives back nothing for the other devices.
