@@ -188,8 +188,10 @@ func TestAReceiptFromVersionThreeIsMadeGoodWithItsSignatureUnderFour(t *testing.
 		return fixture.Must(steward.Draft(charge, time.Now()).Warnings(t.Context(), c.Reader(w.live.Stewards[0]), c.Roster()))
 	}
 	require.Contains(t, fmt.Sprint(warnings()), "this money goes back if the device was copied")
-	require.Equal(t, "10.00", w.plays("rules 4", "till syncs", "make-good r from ana off till", "balance shop"))
+	w.plays("rules 4")
 	require.Empty(t, warnings())
+	require.Equal(t, "10.00", w.plays("till syncs", "make-good r from ana off till", "balance shop"))
+	require.Contains(t, fmt.Sprint(warnings()), "will be refused")
 }
 
 func TestABillThatWasMadeGoodFromItsPayerIsNotPaidAgain(t *testing.T) {
