@@ -42,7 +42,7 @@ The frozen tests also pass with every program's clock two years earlier, 40 days
 
 ## The second binary
 
-Version 2 is [a patch](../e2e/testdata/version5.patch), which the test builds with `go build -overlay`. A build tag would have put made-up rules in the shipped
+Version 2 is [a patch](../e2e/testdata/version6.patch), which the test builds with `go build -overlay`. A build tag would have put made-up rules in the shipped
 packages, and hooks would have tested the hooks. The patch is what a real change would be, and a quick test says when it no longer applies.
 
 Seven nodes are upgraded one at a time while twelve devices of the old build pay each other and sync without a pause. In three runs on a busy machine, of some
