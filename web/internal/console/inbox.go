@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"ferrowmere.coop/tallyline/app/steward"
@@ -143,6 +144,9 @@ func (s Steward) Approve(ctx context.Context, approval Approval) (_ None, err er
 		p, err = orders.Propose(ctx, s.client, s.key)
 	} else {
 		p.Opened, err = s.submitAsClerk(ctx, orders)
+		if protocol.CodeOf(err) == protocol.AlreadyImported && len(p.Opened) > 0 { // The rest can never be opened, and these need their invitations.
+			err = errors.Join(err, s.edit(ref, func(own *paper) { own.Opened = p.Opened }))
+		}
 	}
 	if err != nil {
 		return None{}, err

@@ -106,7 +106,7 @@ async function body(id, signal) {
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
   );
   return h("div.columns", {},
-    h("div.stack.signed", {}, summary, (paper.state === "done" || paper.partDone > 0) && paper.invites && (await invitation(paper)), details(tables, paper, names)),
+    h("div.stack.signed", {}, summary, (paper.state === "done" || paper.partDone > 0 || paper.opened?.length > 0) && paper.invites && (await invitation(paper)), details(tables, paper, names)),
     h("div.stack", {}, !session.clerk && signatures(paper), paper.kept && discard(paper)),
   );
 }
