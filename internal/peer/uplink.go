@@ -35,7 +35,7 @@ const (
 	nearTrip, mostStretch = 50 * time.Millisecond, 8
 
 	// They also widen, up to mostWidening times, until all together hold provenFor of the best rate at which peers have lately
-	// acknowledged bytes. A node that is short of processors answers late, which probes cannot tell from a queue, but a thin
+	// acknowledged bytes. A node that is short of processors answers late, which leaves its windows full for longer, but a thin
 	// line can never show such a rate. The rate is taken over at least provenOver, and halves in provenFades.
 	mostWidening, provenFor, provenOver, provenFades = 16, 100 * time.Millisecond, 200 * time.Millisecond, 30 * time.Second
 
