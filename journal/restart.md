@@ -27,7 +27,7 @@ The plan also stamped each fact on a device with its height, and believed it if 
 
 - **Endorsing does not use a ticket up.** Rival drafts name the same tickets, which is what lets empty nodes vote whichever wins. A node notes on disk each order that named it, so a crash costs nothing. It deletes that note before its first vote, and `restored` deletes it too.
 - **The freeze outlasts a change of committee,** and ends only with a recovery. Otherwise a liar's forged change would thaw nodes that ran from snapshots, and they would go on with no loss accepted ([948](bugs/948-a-liar-offers-a-change.md)).
-  If the change replaces so many nodes that the freeze could not hold it, an order that accepts a loss finishes it only if f+1 archives have it.
+  If the change replaces so many nodes that the freeze could not hold it, an order that accepts a loss finishes it only if f+1 archives have it, or [its new nodes are frozen too](a-lone-handover.md).
 - **An accepted loss needs every node that it names.** Otherwise a drafter, two liars and three empty nodes could give up more than the order says.
 - **Signatures are part of the rank.** The block holds the order's bytes, so two copies with different signatures are rivals. Nodes sort the signatures, refuse any that is no steward's, and prefer the copy with more.
 - **A rank is a counter,** one above the highest signed order that a node shows. Nodes refuse one above the number of seconds since 1970, so no drafter can use up the last rank, and no ordinary error of a clock matters.

@@ -7,6 +7,7 @@
  * Consensus has decided BLOCKS blocks, which any node that has made no pledge may take and sign at any time, so freezing
  * and crashing need no steps. With CHANGE, the last of them is a change of committee. DISKS times, a node is emptied,
  * or put back to a snapshot of itself as it then is. The engine, and the check of a peer's tail, are taken on trust.
+ * A node may endorse any base that keeps its own blocks, which includes the block before a change that only others hold.
  *
  *   one end   no epoch has two handovers, and a handover keeps every confirmed block, unless the stewards have
  *             accepted a loss or a node has lost a pledge;

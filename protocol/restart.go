@@ -42,6 +42,8 @@ type Frozen struct {
 	Bases []Base `json:"bases"`
 	// Lacking are those of Bases whose blocks it has not got.
 	Lacking []Base `json:"lacking,omitempty"`
+	// BeforeHandovers are the bases after which a peer's archive ends in a handover.
+	BeforeHandovers []Base `json:"before_handovers,omitempty"`
 	// Promised is the encoded order that any other must now outrank, if there is one.
 	Promised []byte `json:"promised,omitempty"`
 	// Mirrors has the certified height of each of the node's mirrors, by address, or nil for one that does not answer.

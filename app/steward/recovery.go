@@ -202,7 +202,7 @@ func (a Archives) outgoing() []protocol.Node {
 	return slices.DeleteFunc(slices.Clone(a.Roster.CommitteeOf(a.Roster.Epoch()-1).Nodes), func(n protocol.Node) bool { return a.Roster.Committee().Index(n.Key) >= 0 })
 }
 
-// plan returns the action that goes on from the lowest state which every node can reach, and so has all of their blocks.
+// plan returns the action that goes on from a state which every node can reach, and so has all of their blocks.
 // The error is Unavailable if waiting may help.
 func (a Archives) plan(terms Terms) (action protocol.Action, err error) {
 	committee := a.Roster.Committee()
@@ -213,7 +213,7 @@ func (a Archives) plan(terms Terms) (action protocol.Action, err error) {
 		return action, protocol.Errorf(TooFewArchives, "the archives of %s have been wiped or put back, and it takes %d intact ones to be sure of keeping every confirmation; "+
 			"bring back a lost disk, or read what it may cost in the runbook and order `tallyline committee recover --accept-loss`", strings.Join(a.Lost, ", "), committee.Quorum())
 	}
-	base, err := a.commonBase()
+	base, err := a.commonBase(terms.AcceptLoss)
 	if !terms.WithoutMirrors && terms.AcceptLoss {
 		err = cmp.Or(a.checkMirrorsAnswer(), err)
 	}
@@ -243,7 +243,9 @@ func (a Archives) rankOf(raw []byte) uint64 {
 	return command.Order.Action.Plan.Rank
 }
 
-func (a Archives) commonBase() (protocol.Base, error) {
+// commonBase returns the lowest state that every node can reach, which has nothing from a node that is left out. But a
+// node may be left out only for its handover, and an accepted loss then keeps the blocks before that.
+func (a Archives) commonBase(acceptLoss bool) (protocol.Base, error) {
 	var obstacles, ends byReason
 	for _, r := range a.reports {
 		switch {
@@ -278,7 +280,13 @@ func (a Archives) commonBase() (protocol.Base, error) {
 	if len(common) == 0 {
 		return protocol.Base{}, protocol.Errorf(protocol.Unavailable, "the nodes cannot all reach one block; their logs say why. They end at these. %s. "+advice, ends)
 	}
-	return slices.MinFunc(common, func(b, c protocol.Base) int { return cmp.Compare(b.Height, c.Height) }), nil
+	base := slices.MinFunc(common, func(b, c protocol.Base) int { return cmp.Compare(b.Height, c.Height) })
+	for _, b := range common {
+		if acceptLoss && b.Height > base.Height && !slices.ContainsFunc(a.reports, func(r report) bool { return !slices.Contains(r.Frozen.BeforeHandovers, b) }) {
+			base = b
+		}
+	}
+	return base, nil
 }
 
 // byReason lists nodes, grouped by what is said of them.
@@ -323,7 +331,7 @@ func SubmitRecovery(ctx context.Context, transport client.Transport, roster *pro
 				cancel()
 				mu.Lock()
 				if refusal, ok := err.(*protocol.Error); ok && status.Health != "" {
-					answers[node.Key] = fmt.Sprintf("%.200q", refusal)
+					answers[node.Key] = fmt.Sprintf("%.400q", refusal)
 				}
 				if roster = follow(roster, status.Handovers); roster.Epoch() >= next.Epoch {
 					done()
@@ -342,7 +350,8 @@ func SubmitRecovery(ctx context.Context, transport client.Transport, roster *pro
 	for _, node := range next.Nodes {
 		said.add(node, cmp.Or(answers[node.Key], "no answer"))
 	}
-	return roster, protocol.Errorf(protocol.Unavailable, "the recovery has not finished. %s. Have every node frozen, and draft the order again, --without any that does not endorse it", said)
+	return roster, protocol.Errorf(protocol.Unavailable, "the recovery has not finished. %s. Do what the nodes say. Failing that, have every node frozen, "+
+		"and draft the order again, --without up to %d that do not endorse it", said, next.F())
 }
 
 // spreadHandover waits until more than f of the nodes that ended the last epoch have its handover, and gives it to those

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,7 +30,7 @@ type sitting struct {
 
 	mu      sync.Mutex
 	ledger  *ledger.Ledger            // a copy of the state at own
-	tails   []protocol.Base           // the ends of the peers' tails that it has kept
+	tails   []tail                    // that it has kept
 	tips    map[peer.ID]protocol.Base // where each peer last said that its archive ends
 	carried *protocol.Motion          // of the highest rank that it has heard of, or nil
 	heard   []stance                  // the last from each node of the committee
@@ -70,12 +72,29 @@ func (s *sitting) bases() (bases []protocol.Base, carried *protocol.Motion) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.pledgeFor(s.roster.Epoch()).signed == nil {
-		bases = append(append(bases, s.own), s.tails...)
+		bases = append(bases, s.own)
+		for _, t := range s.tails {
+			if !slices.Contains(bases, t.base) {
+				bases = append(bases, t.base)
+			}
+		}
 	}
 	if s.carried != nil {
 		bases = append(bases, s.carried.Base(s.roster.Ledger))
 	}
 	return bases, s.carried
+}
+
+// beforeHandovers lists the bases after which a peer's archive ends in a handover.
+func (s *sitting) beforeHandovers() (bases []protocol.Base) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range s.tails {
+		if t.beforeHandover {
+			bases = append(bases, t.base)
+		}
+	}
+	return bases
 }
 
 // holds reports whether the node has the blocks that lead to a handover.
@@ -99,6 +118,7 @@ func (r *Recovery) Report() *protocol.Frozen {
 		if report.Bases, carried = s.bases(); carried != nil && !s.holds(carried.Base(roster.Ledger)) {
 			report.Lacking = []protocol.Base{carried.Base(roster.Ledger)}
 		}
+		report.BeforeHandovers = s.beforeHandovers()
 	}
 	return report
 }
@@ -213,8 +233,8 @@ func (s *sitting) consider(order *protocol.Order) error {
 		p.endorsed.Handover = carried.Handover
 	} else if handover, err := s.keepHistory(order); err != nil {
 		return err
-	} else if s.wouldHideLoss(order, &handover.Result) {
-		return signAgain("too few archives hold the handover that the order would finish, and it would let the ledger go on with no loss accepted; leave those nodes out")
+	} else if err := s.checkHidesNoLoss(order, &handover.Result); err != nil {
+		return err
 	} else {
 		p.endorsed.Handover = *handover
 	}
@@ -226,36 +246,58 @@ func (s *sitting) consider(order *protocol.Order) error {
 	return nil
 }
 
-// wouldHideLoss reports whether an order that accepts a loss would only finish a handover which a liar may have made
-// up, to a committee that can work without the honest nodes that stay frozen. Devices would never be told of the loss.
-func (s *sitting) wouldHideLoss(order *protocol.Order, handover *protocol.Result) bool {
-	committee, base, holders, staying := s.roster.Committee(), order.Action.Plan.Base, 0, 0
-	if len(order.Action.Archives) == 0 || !base.Ends || base == s.own {
-		return false
+// checkHidesNoLoss refuses an order that accepts a loss, if it would only finish a handover which a liar may have made
+// up, to a committee that can work without its honest frozen nodes. Devices would never be told of the loss.
+func (s *sitting) checkHidesNoLoss(order *protocol.Order, handover *protocol.Result) error {
+	committee, next, base := s.roster.Committee(), handover.Committee, order.Action.Plan.Base
+	holders := s.holdersOf(base)
+	if len(order.Action.Archives) == 0 || !base.Ends || base == s.own || len(holders) > committee.F() {
+		return nil
 	}
-	for _, place := range order.Action.Archives {
-		if handover.Committee.Index(committee.Nodes[place].Key) >= 0 && handover.Command == (protocol.ShortHash{}) { // A recovery's would thaw them.
-			staying++
+	advice := "leave those nodes out"
+	if handover.Command == (protocol.ShortHash{}) { // A recovery's would thaw them all.
+		lacking := committee.F() + next.F() + 1
+		for _, place := range order.Action.Archives {
+			if next.Index(committee.Nodes[place].Key) >= 0 {
+				lacking--
+			}
+		}
+		joining := slices.DeleteFunc(slices.Clone(next.Nodes), func(n protocol.Node) bool { return committee.Index(n.Key) >= 0 })
+		if lacking <= 0 || s.countFrozen(joining) >= lacking {
+			return nil
+		} else if len(joining) >= lacking {
+			advice = "freeze its new nodes too, or else " + advice
 		}
 	}
+	return signAgain(fmt.Sprintf("the handover could hide a loss, and too few archives hold it (%s); %s", strings.Join(holders, ", "), advice))
+}
+
+// holdersOf names the peers whose archives end at a base.
+func (s *sitting) holdersOf(base protocol.Base) (names []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, tip := range s.tips {
-		if tip == base {
-			holders++
+	for _, node := range s.roster.Committee().Nodes {
+		if s.tips[peer.ID(node.Key)] == base {
+			names = append(names, node.Name)
 		}
 	}
-	return holders <= committee.F() && staying <= committee.F()+handover.Committee.F()
+	return names
 }
 
 // keepHistory saves the blocks from the end of the archive to the handover that an order leads to, and returns that
-// handover. The order's base must be the node's own, or the end of a tail.
+// handover. The order's base must be the node's own, or a tail's.
 func (s *sitting) keepHistory(order *protocol.Order) (*protocol.Confirmation, error) {
 	h, base := s.host.Home, order.Action.Plan.Base
+	s.mu.Lock()
+	path := s.tailTo(base)
+	s.mu.Unlock()
 	l, applied, draft := s.fork(), s.last, historyPath(h, protocol.Hash{})
 	err := saveBlocks(draft, func(keep func([]byte) error) (err error) {
 		if base != s.own {
-			err = readBlocks(tailPath(h, base.Outcome), s.own.Height, func(block *protocol.Block) (err error) {
+			err = readBlocks(path, s.own.Height, func(block *protocol.Block) (err error) {
+				if block.Height > base.Height {
+					return nil
+				}
 				applied, err = s.replay(l, block)
 				return errors.Join(err, keep(block.Encode()))
 			})

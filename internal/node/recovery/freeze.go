@@ -1,15 +1,20 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
@@ -41,6 +46,38 @@ func Thaw(h *home.Home, roster *protocol.Roster) (bound bool, err error) {
 // recoveredSince reports whether a recovery has ended an epoch, or a later one.
 func recoveredSince(roster *protocol.Roster, epoch uint32) bool {
 	return slices.ContainsFunc(roster.HandoversSince(epoch), func(h protocol.Confirmation) bool { return h.Result.Command != protocol.ShortHash{} })
+}
+
+// topicFreeze asks any node, even one with no seat yet, for the epoch in which its operator has frozen it.
+const topicFreeze peer.Topic = "frozen/epoch"
+
+// freezePatience is how long a node has to answer that. The order's sender is waiting.
+const freezePatience = answerPatience - time.Second
+
+func (r *Recovery) answerFreeze(context.Context, peer.ID, []byte) ([]byte, error) {
+	if epoch := r.frozenIn.Load(); epoch != nil {
+		return binary.BigEndian.AppendUint32(nil, *epoch), nil
+	}
+	return nil, errors.New("it is not frozen")
+}
+
+// countFrozen counts the nodes that say that they will confirm nothing until this epoch, or a later one, has been recovered.
+func (s *sitting) countFrozen(nodes []protocol.Node) int {
+	ctx, cancel := context.WithTimeout(context.Background(), freezePatience)
+	defer cancel()
+	var frozen atomic.Int64
+	var asking sync.WaitGroup
+	for _, node := range nodes {
+		asking.Go(func() {
+			address := cmp.Or(s.host.Home.Config.Dial[node.Peer], node.Peer)
+			reply, err := s.host.Mesh.CallAt(ctx, peer.ID(node.Key), address, topicFreeze, []byte{0})
+			if err == nil && len(reply) == 4 && binary.BigEndian.Uint32(reply) >= s.roster.Epoch() {
+				frozen.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return int(frozen.Load())
 }
 
 // WatchForFreeze notices when the operator freezes or thaws the node.

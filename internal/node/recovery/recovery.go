@@ -132,6 +132,7 @@ func Open(host Host) (*Recovery, error) {
 			return nil, err
 		}
 	}
+	host.Mesh.Serve(topicFreeze, r.answerFreeze)
 	proof, err := loadProof(host.Home)
 	if errors.Is(err, disk.ErrDamaged) { // If it still counts, the peers have stopped too, and send theirs again.
 		host.Log.Warn("passing over a damaged proof of a rollback", "error", err)

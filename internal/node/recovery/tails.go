@@ -43,6 +43,14 @@ const (
 	longestPause = 20 * time.Second
 )
 
+// A tail is a base that a peer's blocks lead to.
+type tail struct {
+	base protocol.Base
+	path string // of the blocks, which may go on to a handover
+	// beforeHandover says that they do. If the stewards give that handover up, they need lose none of the blocks before it.
+	beforeHandover bool
+}
+
 // reviewTails shows the peers where this node's archive ends, and checks their tails, until ctx ends.
 func (s *sitting) reviewTails(ctx context.Context) error {
 	mesh := s.host.Mesh
@@ -71,10 +79,12 @@ func (s *sitting) review(ctx context.Context, from peer.ID) {
 		if err != nil || tip.Height <= s.own.Height || s.hasTail(*tip) {
 			continue
 		}
-		if err := s.keepTail(ctx, from, *tip); err == nil {
+		isNew, err := s.keepTail(ctx, from, *tip)
+		if isNew {
 			throttle.Sleep(ctx, afterKeeping)
 			afterKeeping += afterKeeping / 2 // An honest node shows a few. A liar could go on showing new ones, to fill the disk.
-		} else if ctx.Err() == nil {
+		}
+		if err != nil && ctx.Err() == nil {
 			s.host.Log.Warn("passing over a peer's last blocks for now", "peer", s.nameOf(from), "error", err)
 			throttle.Sleep(ctx, afterRefusing)
 			afterRefusing = min(afterRefusing+afterRefusing/2, longestPause)
@@ -90,21 +100,49 @@ func (s *sitting) nameOf(id peer.ID) string {
 func (s *sitting) hasTail(tip protocol.Base) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Contains(s.tails, tip)
+	return s.tailTo(tip) != ""
 }
 
-func (s *sitting) keepTail(ctx context.Context, from peer.ID, tip protocol.Base) error {
-	draft := tailPath(s.host.Home, protocol.Hash(from))
-	if err := saveBlocks(draft, func(keep func([]byte) error) error { return s.checkTail(ctx, from, tip, keep) }); err != nil {
+// tailTo returns the file whose blocks lead to a base, or "". The lock is held.
+func (s *sitting) tailTo(base protocol.Base) string {
+	if i := slices.IndexFunc(s.tails, func(t tail) bool { return t.base == base }); i >= 0 {
+		return s.tails[i].path
+	}
+	return ""
+}
+
+// keepTail offers a peer's tip as a base. If that is a handover, it offers the block before too, as it would have if the
+// peer had ended there, and even if it refuses the handover. It reports whether it has kept anything new.
+func (s *sitting) keepTail(ctx context.Context, from peer.ID, tip protocol.Base) (isNew bool, refusal error) {
+	var before protocol.Base
+	var next *protocol.Committee
+	draft, path := tailPath(s.host.Home, protocol.Hash(from)), tailPath(s.host.Home, tip.Outcome)
+	if err := saveBlocks(draft, func(keep func([]byte) error) (err error) {
+		before, next, err = s.checkTail(ctx, from, tip, keep)
 		return err
+	}); err != nil {
+		return false, err
+	}
+	// Clearances lapse by the ledger's time, which has stood still: the nodes that they vouch for may be long gone.
+	if tip.Ends && !reflect.DeepEqual(next, s.roster.Committee().Next()) {
+		refusal = s.host.Running(ctx, next)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := disk.OS.Rename(draft, tailPath(s.host.Home, tip.Outcome))
-	if err == nil && !slices.Contains(s.tails, tip) {
-		s.tails = append(s.tails, tip)
+	var found []tail
+	if tip.Ends && before != s.own && !slices.ContainsFunc(s.tails, func(t tail) bool { return t.base == before && t.beforeHandover }) {
+		found = append(found, tail{before, path, true})
 	}
-	return err
+	if refusal == nil && s.tailTo(tip) == "" {
+		found = append(found, tail{tip, path, false})
+	}
+	if len(found) == 0 {
+		return false, errors.Join(refusal, disk.OS.Remove(draft))
+	} else if err := disk.OS.Rename(draft, path); err != nil {
+		return false, err
+	}
+	s.tails = append(s.tails, found...)
+	return true, refusal
 }
 
 // whileArriving returns a context that ends a call once none of its reply has arrived for a whole callTimeout. The line may
@@ -146,41 +184,39 @@ func (s *sitting) blockOf(ctx context.Context, from peer.ID, height uint64) ([]b
 
 // checkTail fetches the blocks from the end of this node's archive to a peer's tip, and replays them. If they pass,
 // they hold only commands that their senders signed, in a sequence that a proposer could have chosen. They may be too
-// many for memory, so each goes to keep.
-func (s *sitting) checkTail(ctx context.Context, from peer.ID, tip protocol.Base, keep func([]byte) error) error {
+// many for memory, so each goes to keep. It returns the state before the last, and the committee that that hands over to, if any.
+func (s *sitting) checkTail(ctx context.Context, from peer.ID, tip protocol.Base, keep func([]byte) error) (before protocol.Base, next *protocol.Committee, _ error) {
 	if tip.Height > s.own.Height+MaxBlocks {
-		return errTooFar
+		return before, nil, errTooFar
 	}
-	var applied *ledger.Applied
 	l, size := s.fork(), 0
 	for latest := s.latestAfter(l.Time()); l.Height() < tip.Height; {
 		raw, err := s.blockOf(ctx, from, l.Height()+1)
 		if err != nil {
-			return err
+			return before, nil, err
 		}
 		block, err := protocol.DecodeBlock(raw)
 		if size += len(raw); err != nil {
-			return err
+			return before, nil, err
 		} else if size > s.room() {
-			return errTooFar
+			return before, nil, errTooFar
 		} else if block.Time > latest {
-			return fmt.Errorf("block %d is dated %s ahead of this node's clock", block.Height, block.Time.Std().Sub(s.host.Clock()).Round(time.Second))
+			return before, nil, fmt.Errorf("block %d is dated %s ahead of this node's clock", block.Height, block.Time.Std().Sub(s.host.Clock()).Round(time.Second))
 		}
-		if applied, err = s.replay(l, block); err != nil {
-			return err
+		before = s.baseOf(l)
+		applied, err := s.replay(l, block)
+		if err != nil {
+			return before, nil, err
 		}
+		next = applied.Committee
 		if err := keep(raw); err != nil {
-			return err
+			return before, nil, err
 		}
 	}
 	if s.baseOf(l) != tip {
-		return errors.New("they are of another history than this node's archive")
+		return before, nil, errors.New("they are of another history than this node's archive")
 	}
-	// Clearances lapse by the ledger's time, which has stood still: the nodes that they vouch for may be long gone.
-	if tip.Ends && !reflect.DeepEqual(applied.Committee, s.roster.Committee().Next()) {
-		return s.host.Running(ctx, applied.Committee)
-	}
-	return nil
+	return before, next, nil
 }
 
 var errTooFar = errors.New("it is too far ahead")

@@ -65,7 +65,8 @@ func review(t *testing.T, own, offered *history) error {
 	fixture.Must(archive.Sync())
 	catchup.Serve(meshes[1], archive, func() *protocol.Roster { return coop.Roster }, nil)
 	s := sittingOf(t, own, meshes[0])
-	return s.checkTail(t.Context(), meshes[1].Self(), s.baseOf(offered.Ledger), func([]byte) error { return nil })
+	_, err := s.keepTail(t.Context(), meshes[1].Self(), s.baseOf(offered.Ledger))
+	return err
 }
 
 // openNode opens node 0's part in a recovery, in a folder, over an intact archive.
