@@ -17,7 +17,7 @@ import (
 // per sync is then the same for a ledger of any size, and replay stays short.
 //
 // Every node counts from the first block or from a checkpoint, so all have theirs at the same heights, and can sign
-// them together. A change to this rule therefore takes a new ledger.CheckpointVersion.
+// them together. A change to this rule therefore takes a new ledger.CheckpointVersion, or new rules.
 const (
 	defaultCheckpointWork = 20_000
 	devicesPerWork        = 4
@@ -30,23 +30,28 @@ type checkpointer struct {
 	log     *slog.Logger
 	minWork int
 
-	work    int
-	held    atomic.Pointer[ledger.Snapshot]
-	writing sync.Mutex
-	stopped sync.Once
+	work      int
+	afterLoss bool // One is due at once, since no node takes a snapshot from before an accepted loss.
+	held      atomic.Pointer[ledger.Snapshot]
+	writing   sync.Mutex
+	stopped   sync.Once
 }
 
 // consider counts the work of the block that l has just applied. If a checkpoint
 // belongs after it, the state is held until that height is certified: before
 // then, a restart must replay the block, to vote for it again.
-func (c *checkpointer) consider(l *ledger.Ledger, block *protocol.Block) {
-	bytes := 0
+func (c *checkpointer) consider(l *ledger.Ledger, applied *ledger.Applied) {
+	if applied.Committee != nil { // A restart must replay a handover's block, to make the handover again.
+		c.afterLoss = c.afterLoss || l.Rules() >= 5 && applied.Handover(protocol.Certificate{}).Result.LossAccepted
+		return
+	}
+	block, bytes := &applied.Block, 0
 	for _, command := range block.Commands {
 		bytes += len(command)
 	}
 	c.work += 1 + len(block.Commands) + bytes/bytesPerWork
-	if c.work >= max(c.minWork, l.DeviceCount()/devicesPerWork) {
-		c.work = 0
+	if c.afterLoss || c.work >= max(c.minWork, l.DeviceCount()/devicesPerWork) {
+		c.work, c.afterLoss = 0, false
 		c.held.Store(l.Snapshot())
 	}
 }

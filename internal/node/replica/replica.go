@@ -121,9 +121,7 @@ func (r *Replica) moved(l *ledger.Ledger, applied *ledger.Applied) {
 	if applied.Outcome.Height > r.Certified() {
 		r.outcomes = append(r.outcomes[max(len(r.outcomes)+1-maxUncertified, 0):], applied.Outcome)
 	}
-	if applied.Committee == nil { // A restart must replay a handover's block, to make the handover again.
-		r.checkpoints.consider(l, &applied.Block)
-	}
+	r.checkpoints.consider(l, applied)
 	r.wake()
 }
 
