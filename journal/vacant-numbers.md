@@ -40,7 +40,7 @@ A device's number is different, since its member orders it alone. So nodes verif
 - If a recovery is itself lost, the next one skips to the same place.
 - Under version 1 of the rules nothing is skipped, since its blocks must replay as they did.
 
-An export takes one more query for each vacant number that has been paid.
+Before version 5 of the rules, an export takes one more query for each vacant number that has been paid ([4332](bugs/4332-a-page-for-each-vacant-number.md)).
 
 ## Memory
 

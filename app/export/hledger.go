@@ -101,8 +101,7 @@ func (r *renderer) writeAccounts() error {
 		if err != nil {
 			return err
 		}
-		for i, row := range view.Balances.Rows {
-			account := q.Account + protocol.AccountID(i)
+		for account, row := range view.Balances.From(q.Account) {
 			end := "\n"
 			if fmt.Fprintf(r.out, "account %s  ; name: %s", name(account), plain(row.Name)); row.MemberNo != "" {
 				end = fmt.Sprintf(", member_no: %s\n", plain(row.MemberNo))

@@ -226,9 +226,9 @@ func eachAccount(ctx context.Context, reader client.Reader, progressed func(), t
 		if err != nil {
 			return err
 		}
-		for i, row := range view.Balances.Rows {
+		for account, row := range view.Balances.From(first) {
 			if !row.Undone {
-				take(first+protocol.AccountID(i), row.Name, row.MemberNo)
+				take(account, row.Name, row.MemberNo)
 			}
 		}
 		first = view.Balances.Next
