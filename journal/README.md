@@ -17,6 +17,12 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Real trade](real-trade.md) | Judge refusals on a community's own payments, where a fifth were refused, and not on our workloads. |
 | [Sizing grants](grant-sizing.md) | A main device carries nearly all, 15% stays free, and the guessing is done by devices and not by the ledger. |
 | [Who sizes a grant](who-sizes-grants.md) | The ledger does the sum. A device that names its own grant is refused more often, or sends 27% more requests in the burst. |
+| [Version 5 of the rules](version-5.md) | A lowered limit stops renewals, a carried request may be overtaken, a pledge ends only on proof, and a limited key must show a receipt. |
+| [One rule for grants](one-rule-for-grants.md) | A grant is one function of the newest answer, and advice is given back only at the next offer. |
+| [The check before paying fails closed](failing-closed.md) | How a device tells no signal from no answer, and what that costs at a counter. |
+| [That the table lacks a row is no evidence](dropped-rows.md) | Why a busy device's answers no longer depend on what it has dropped. |
+| [Secrets and office](secrets-and-office.md) | Every secret that a steward or clerk can see, and why a new one is drawn just when somebody has left. |
+| [Asking the ledger about orders](asking-the-ledger-about-orders.md) | A read-only query in place of the programs' copies of the rules, and what "refused" means for a list in parts. |
 | [The first sizing](first-grant-sizing.md) | Grants followed demand, and the rest was split evenly. That rule has been replaced. |
 | [Giving back](giving-back.md) | A device gives credit back only straight after a certified answer, and never as an entry of its log. An expired grant is renewed, not surrendered. |
 | [The ordered store](ordered-store.md) | A browser keeps a tree of encrypted pages, and a folder keeps a bbolt file. The wallet's screens only ask and show. |
@@ -76,6 +82,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The tempo](tempo.md) | Take timeouts from measures that liars cannot raise, cast each vote with one fsync, and gossip only to a peer that has stalled. |
 | [Ordering digests](ordering-digests.md) | Blocks name bundles of commands, which travel once, beside the consensus. |
 | [Thin links](thin-links.md) | Propose only the bundles that 2f+1 nodes hold, and pace bulk data so that votes do not wait behind it. |
+| [Catching up under load](catching-up-under-load.md) | Probes leave out the time that a packet waits for a processor, by the kernel's stamps. A slow span is shared out among the peers. |
 | [Halts](halts.md) | Timeouts grow and stay grown, ordering waits for certificates, and nothing is proposed on trust. Narwhal's rule alone was not enough. |
 | [Shared lines](shared-lines.md) | A busy node keeps a command that was uploaded, so that the device need not send it again. |
 | [Idle traffic](idle-traffic.md) | Ping a peer and not each link, and make an empty block every 30 s. |
