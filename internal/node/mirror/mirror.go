@@ -68,7 +68,9 @@ func Run(ctx context.Context, folder *home.Home, roster *protocol.Roster, listen
 	}
 	defer m.mesh.Close()
 	lying := rate.Sometimes{Interval: time.Minute}
-	m.peers = catchup.ForMirror(m.mesh, func(from peer.ID) { lying.Do(func() { log.Warn("a node has sent something false", "key", protocol.PublicKey(from).String()) }) })
+	m.peers = catchup.ForMirror(m.mesh, func(from peer.ID) {
+		lying.Do(func() { log.Warn("a node has sent something false", "key", protocol.PublicKey(from).String()) })
+	})
 	m.kept.Store(within(roster, m.store.Height()))
 	m.server = catchup.Serve(m.mesh, m.store.Store, m.kept.Load, nil)
 	m.link(catchup.News{Roster: roster})
