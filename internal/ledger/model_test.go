@@ -188,7 +188,9 @@ func (m *model) actions(s scene, i int) {
 func (m *model) deliveries(s scene, i int) {
 	adopt := func(next scene, standing *p.Standing, code p.Code, event string) {
 		next.phones[i] = m.use(s.phones[i], reply{standing, code}, func(_ *handset, d *device.Device) error {
-			_, err := d.Adopt(&p.Confirmation{Result: p.Result{Code: code, Standing: standing}})
+			unadvised := *standing // To give back is an event of its own, with a budget.
+			unadvised.Keep = standing.Allowance
+			_, err := d.Adopt(&p.Confirmation{Result: p.Result{Code: code, Standing: &unadvised}})
 			return err
 		})
 		m.reach(next, step{s, event, i})
