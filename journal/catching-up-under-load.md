@@ -32,6 +32,8 @@ We kept the widening of the windows of messages. Peers of earlier releases do no
 | Emptied | 1,179 behind after 300 s | 8 s |
 | All seven restarted in turn, 14 s apart | | 4 to 8 s each, and no 2 s had fewer than five blocks |
 
+Two greedy liars on lines of 50 Mbit/s left a p99 of 337 and 358 ms before, and 349 and 379 ms after, in alternate runs of `BenchmarkConsensus/liars50-greedy`. That machine was too busy to say whether the difference is real.
+
 The returning node now uses 97% of its core: 28% to decode and hash blocks, 19% to apply them, 15% to move its growing heap to huge pages, and 10% for checkpoints.
 
 ## Asking different peers
@@ -46,6 +48,7 @@ A peer's uplink may really be full, or the peer may be of an earlier release, as
 | **Share out a slow span's blocks, and check the whole against its certificate** | It uses a topic that every release serves. The first reply stays in the race, so a liar that spoils the whole costs no time, and the true span then shows who it was. |
 
 On virtual time, with peers that send 256 KiB/s each, a span comes over twice as fast as from one of them, also when two are silent.
+One run with six real nodes of release 4 showed nothing. Other work left the nodes under half of their cores, the committee itself nearly stopped, and the returning node had not voted after 45 s.
 
 ## History
 
@@ -61,6 +64,8 @@ We first blamed the rests of 20 s alone. But the first run took 65 s over its ex
 [Recent history](recent-history.md) had assumed that a posting is a small part of its block. That holds for everyday syncs, and not for packed logs of 500 payments.
 
 To time a reply from its first byte would gauge the line better. We did not, since bytes that have gathered in the kernel would then seem to come at any speed, and a liar can arrange that.
+
+`make outside-rebuilt SEED=5400702` now holds, at a load of over 100. The three nodes that we timed had their archives in 43 to 82 s.
 
 The whole burst was not run again. It has five times the data in five times as long, but the same two minutes at the end, so its margin is thinner.
 

@@ -170,12 +170,12 @@ func TestLong_OneStewardsChosenReportCannotStallSyncs(t *testing.T) {
 
 // With its peers gone, a node keeps each read waiting for a signature. It takes 32 from one steward, and refuses the rest.
 func TestAStewardsReadsBeyondTheBoundAreRefused(t *testing.T) {
-	c := startCommittee(t, 4, nil)
+	c := startCommittee(t, 4, map[int]string{1: "signs no updates"}) // It stays, so node 0 is not cut off, and its reads wait.
 	c.enrol()
 	recent, node := fixture.Must(c.client.Recent(c.ctx)), c.Roster.Charter.Nodes[0]
 	raw := p.SignQuery(c.Roster.Ledger, c.Steward, p.Query{Kind: p.QueryOverview, Height: recent.Height, Node: node.Key, Time: recent.Time})
 	fixture.Must(c.transport.Read(c.ctx, node, raw))
-	for _, peer := range c.Nodes[1:] {
+	for _, peer := range c.Nodes[2:] {
 		peer.Kill()
 	}
 	const allowed, extra = 32, 8

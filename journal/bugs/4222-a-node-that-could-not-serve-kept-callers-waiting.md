@@ -16,3 +16,4 @@ A node that is frozen, has retired, has yet to be seated, or has peers but no qu
 **Cost.** If all the nodes start at once in a crowd, the devices that are hung up on by three of them rest for some seconds, as they do when the doors are full. A node learns that it is cut off only when its links have been silent for four to eight seconds. Requests through a proxy still wait for their turns.
 
 **Tests.** `TestANodeThatIsAsideHangsUpOnTheCallersThatItHasNoTimeFor`, in `internal/api`; `TestANodeThatIsCutOffRefusesAReadWithoutWaitingForSignatures`, in `internal/node`; and `TestANodeLogsThatItHasCaughtUpOnlyOnceItHas`, in `internal/node/rejoin`.
+`TestAStewardsReadsBeyondTheBoundAreRefused` kept its reads waiting by killing every peer. It now leaves one that signs nothing, and demands the same.
