@@ -356,7 +356,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warn}
             exp_annotations:
-              summary: The certificate for browsers has not been renewed. The node's log says why.
+              summary: The certificate for browsers has not been renewed, or its files are faulty. The node's log says why.
       - {eval_time: 80m, alertname: WebCertificateExpiring, exp_alerts: []}
       - eval_time: 95m
         alertname: WebCertificateExpiring

@@ -550,7 +550,7 @@ func (h *history) cooperative() {
 	makeGood := p.Action{Kind: p.MakeGood, To: seller.id, Amount: 2_00, Spend: p.SpendID{Device: d.Device, Seq: d.Last()}, Sale: d.Entries[d.Last()-1].ShortHash()}
 	h.order(p.OK, makeGood)
 	makeGood.Amount--
-	h.order(p.NotOwed, makeGood)
+	h.order(p.NameUsed, makeGood)
 	d.sync(p.Barred, 0)
 	makeGood.Spend.Seq--
 	h.order(p.AlreadyConfirmed, makeGood)

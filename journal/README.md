@@ -83,6 +83,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Ordering digests](ordering-digests.md) | Blocks name bundles of commands, which travel once, beside the consensus. |
 | [Thin links](thin-links.md) | Propose only the bundles that 2f+1 nodes hold, and pace bulk data so that votes do not wait behind it. |
 | [Catching up under load](catching-up-under-load.md) | Probes leave out the time that a packet waits for a processor, by the kernel's stamps. A slow span is shared out among the peers. |
+| [A handover that few archives hold](a-lone-handover.md) | How an accepted loss keeps the blocks of a change of committee that was under way. |
 | [Halts](halts.md) | Timeouts grow and stay grown, ordering waits for certificates, and nothing is proposed on trust. Narwhal's rule alone was not enough. |
 | [Shared lines](shared-lines.md) | A busy node keeps a command that was uploaded, so that the device need not send it again. |
 | [Idle traffic](idle-traffic.md) | Ping a peer and not each link, and make an empty block every 30 s. |
