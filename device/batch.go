@@ -77,6 +77,11 @@ func (d *Device) checkBatch(name string, bills []Bill) (Batch, *answer, error) {
 	case a != nil:
 		b.Repeated = time.Unix(a.Time, 0).UTC()
 	default:
+		for i, bill := range bills { // only now, since an earlier release may have paid the batch
+			if err := bill.checkNote(); err != nil {
+				return b, nil, &BadRow{i, err}
+			}
+		}
 		a = &answer{answerHeader{Seq: d.log.end.Seq + 1, Amount: b.Total}, "", string(digest[:])}
 		_, err = d.approve(Bill{}, protocol.Entry{Amount: b.Total})
 	}

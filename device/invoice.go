@@ -72,14 +72,15 @@ func (d *Device) newRef() string {
 func (d *Device) singleInvoice(ref string, due protocol.Amount, round int, made protocol.Time) (string, error) {
 	uri, err := d.invoice(due)
 	ref, _ = sales.WithDue(ref, due, round)
-	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(ref), d.roster.Epoch()+1, made/minute), err
+	return withCheck(fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(ref), d.roster.Epoch()+1, made/minute)), err
 }
 
 // StandingInvoice asks for any number of payments, as a printed fare does. It has no reference.
 func (d *Device) StandingInvoice(amount protocol.Amount) (string, error) {
 	return get(d, func() (string, error) {
 		d.openStall()
-		return d.invoice(amount)
+		uri, err := d.invoice(amount)
+		return withCheck(uri), err
 	})
 }
 
@@ -127,8 +128,8 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 		return Bill{}, protocol.Errorf(BadInvoice, "this is not a request for payment; one starts with %q", InvoicePrefix)
 	}
 	options, err := url.ParseQuery(u.RawQuery)
-	if err != nil {
-		return Bill{}, protocol.Errorf(BadInvoice, "the request for payment is garbled; have it shown or sent again")
+	if err != nil || damaged(u, options) {
+		return Bill{}, protocol.Errorf(BadInvoice, "the request for payment is garbled or cut short; have it shown or sent again, and copy all of it")
 	}
 	if hint := options.Get("ledger"); hint != "" && hint != ledgerHint(ledger) {
 		return Bill{}, protocol.Errorf(protocol.WrongLedger, "the request for payment is from another ledger, so this device cannot pay it")

@@ -38,7 +38,7 @@ func (d *Device) ReadReceipt(text io.Reader) (*protocol.Receipt, error) {
 	skipped := int((confirmed - min(confirmed, p.Since) + protocol.MaxTailEntries) / protocol.StretchEntries)
 	in := &unspaced{from: bufio.NewReader(io.MultiReader(strings.NewReader(start), text)), left: LongestReceipt(start) + skipped*stretchText}
 	prefix := make([]byte, len(ReceiptPrefix))
-	if _, err := io.ReadFull(in, prefix); err != nil || string(prefix) != ReceiptPrefix {
+	if _, err := io.ReadFull(in, prefix); err != nil || !strings.EqualFold(string(prefix), ReceiptPrefix) {
 		return nil, errLongReceipt
 	}
 	switch receipt, err := protocol.ReadReceipt(base64.NewDecoder(receiptEncoding, in), confirmed, sales.PayersRoom); {

@@ -19,6 +19,21 @@ func setReference(e *protocol.Entry, text string) {
 	}
 }
 
+// CheckNote refuses a note that would be read as a request's reference if it stood alone in a payment, as "till-9-float" or "Fare @till2" would.
+func CheckNote(note string) error {
+	if till := protocol.AskedBy(note); till != 0 {
+		return protocol.Errorf(protocol.Malformed, "the note %q would be taken for a request of device %d; write it another way, such as with spaces in \"till %d\"", note, till, till)
+	}
+	return nil
+}
+
+func (b Bill) checkNote() error {
+	if !b.OnlyNote {
+		return nil
+	}
+	return CheckNote(b.Ref)
+}
+
 // Fits reports whether a payment has room for a reference, under a version of the rules.
 func Fits(ref string, rules int) bool {
 	e := protocol.Entry{Amount: 1}

@@ -221,6 +221,11 @@ func TestAnOldRequestHasNoDefaultAmount(t *testing.T) {
 	require.EqualValues(t, 300, fixture.Must(s.tablet.payPart(rest, 100)).Owed)
 }
 
+// rewritten is the request as a cheat would have it, with another end to its reference.
+func (s sale) rewritten(due string) string {
+	return strings.NewReplacer("%2F10.00", due, "?check=", "?unchecked=").Replace(s.whole)
+}
+
 func TestATillGoesOnShowingWhatIsOwedWhateverThePayerWritesInTheReference(t *testing.T) {
 	for _, c := range []struct {
 		due  string
@@ -233,7 +238,7 @@ func TestATillGoesOnShowingWhatIsOwedWhateverThePayerWritesInTheReference(t *tes
 			}
 			return sum
 		}
-		rest := s.take(s.phone, strings.Replace(s.whole, "%2F10.00", c.due, 1), c.paid).Rest
+		rest := s.take(s.phone, s.rewritten(c.due), c.paid).Rest
 		s.shop.settle(Confirmed, fixture.Must(s.shop.Receipts())...)
 		s.phone.committee.Pass(lifetime + day)
 		s.phone.sync()
@@ -252,7 +257,7 @@ func TestNoPaymentLowersWhatATillIsOwedByMoreThanItsAmount(t *testing.T) {
 	for _, due := range []string{"%2F0.01", "%2F0.01%2B"} {
 		s := newSale(t)
 		s.take(s.phone, s.whole, 100)
-		fixture.Must(s.tablet.payPart(strings.Replace(s.whole, "%2F10.00", due, 1), 1)) // and it is never shown
+		fixture.Must(s.tablet.payPart(s.rewritten(due), 1)) // and it is never shown
 		s.tablet.sync()
 		open := s.shop.statement().openBills()
 		require.Len(t, open, 1)

@@ -180,7 +180,7 @@ func TestAReceiptIsKeptTogetherWithItsSumOrNotAtAll(t *testing.T) {
 // oldPart leaves a sale of which 500 was paid long ago, under a reference that says that no more was due. The shop has yet to hear the date.
 func oldPart(t *testing.T) (s sale, ref string) {
 	s = newSale(t)
-	ref = s.take(s.phone, strings.Replace(s.whole, "%2F10.00", "%2F5.00", 1), 500).Ref
+	ref = s.take(s.phone, s.rewritten("%2F5.00"), 500).Ref
 	s.shop.settle(Confirmed, fixture.Must(s.shop.Receipts())...)
 	s.phone.committee.Pass(lifetime + day)
 	s.phone.sync()

@@ -110,7 +110,7 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	w.says(w.refused("over_grant", "pay --device tablet %s 100.01", w.balance("shop").Account).Message, "even together that was too little")
 	w.says(w.text("status --device tablet"), "set to carry 60.00", "ago)", "phone", "40.00", "the main device")
 	w.says(w.refused("over_grant", "pay --device phone %s 50.00", w.balance("shop").Account).Message, "pay from another device")
-	w.says(w.refused("usage", "pay --device tablet %s", regexp.MustCompile(`&at=\d+`).ReplaceAllString(request, "&at=1")).Message, "say how much")
+	w.says(w.refused("usage", "pay --device tablet %s", regexp.MustCompile(`&at=\d+`).ReplaceAllString(strings.Replace(request, "?check=", "?unchecked=", 1), "&at=1")).Message, "say how much")
 	w.refused("bad_amount", "pay --device tablet %s 60.00", request)
 	w.refused("bad_amount", "pay --device tablet %s 90.01 --part", request)
 	first := w.do("pay --device tablet %s 60.00 --part"+noSignal, request).Receipt

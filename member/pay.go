@@ -106,6 +106,7 @@ func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d 
 	if d.Name = name; name.Text == "" {
 		return paid, protocol.Errorf(protocol.Malformed, "a payment needs a name")
 	}
+	d.OnlyNote = !d.Single && d.Till == 0
 	if d.Single && d.Note != "" {
 		_ = a.edit(func(t *sales.Table) { t.Ask(d.To, d.Ref, 0, d.Note) }) // no payment fails for want of its note
 	}

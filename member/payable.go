@@ -71,6 +71,8 @@ func (d Draft) Payable(o Offer) (protocol.Amount, error) {
 		return o.Amount, nil
 	case d.Amount == 0:
 		return 0, protocol.Errorf(AmountNeeded, "say how much to pay, like 12.50")
+	case demand == PartPaid && d.Most >= d.Amount: // all that it asks for may be due
+		return 0, protocol.Errorf(AmountNeeded, "your account has paid %s of this bill, and the request for %s may not count that; ask the payee what is due, and say how much to pay", d.Earlier, d.Amount)
 	case demand == PartPaid:
 		return 0, protocol.Errorf(device.AlreadyPaid, "%s of this bill is paid already, and at most %s is left; ask the payee what is due, and say how much to pay", d.Earlier, d.Most)
 	case demand == Unheard || demand == Aged:

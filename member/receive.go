@@ -79,7 +79,7 @@ type OnScreen struct {
 }
 
 // Review returns a new verdict if the receipt has been refused since, or if a doubt about it or its bill has ended.
-// The caller must show that. Otherwise the verdict on the screen stands, and Review returns nil. It needs no network.
+// The caller must show that, and then call Told. Otherwise the verdict on the screen stands, and Review returns nil. It needs no network.
 func (a Account) Review(shown OnScreen, at sales.Counter) (*Verdict, error) {
 	taken, err := device.FromTable(a.Device, func(t *sales.Table) *sales.Taken {
 		k, found := t.Retake(shown.Ticket, at)
@@ -87,7 +87,7 @@ func (a Account) Review(shown OnScreen, at sales.Counter) (*Verdict, error) {
 		if !found || !surer && k.Progress != sales.Refused {
 			return nil
 		}
-		t.Showing(k)
+		t.Showing(k, true)
 		return &k
 	})
 	if taken == nil {

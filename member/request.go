@@ -178,16 +178,21 @@ func (r Request) arrivedIn(t *sales.Table) *Noticed {
 	return n
 }
 
-// Notice is Arrived for a caller that then tells the seller, and only once: the
-// payments' receipts buy no goods from now on, and the next call finds them Counted.
+// Notice is Arrived for a caller that then tells the seller, and only once: the next call finds the payments Counted.
+// Their receipts get a verdict Again until ToldNoticed is called, and buy no goods after that.
 func (a Account) Notice(r Request) (*Noticed, error) {
 	return device.FromTable(a.Device, func(t *sales.Table) *Noticed {
 		n := r.arrivedIn(t)
 		if n != nil {
-			n.Counted, n.Taken = t.Count(r.Reference, func(s *sales.Sale) bool {
+			n.Counted, n.Taken = t.Count(r.Reference, true, func(s *sales.Sale) bool {
 				return slices.ContainsFunc(n.Payments, func(p *sales.Payment) bool { return p.ID == s.ID() })
 			})
 		}
 		return n
 	})
+}
+
+// ToldNoticed notes that the seller could read of a sale that Notice returned.
+func (a Account) ToldNoticed(r Request) error {
+	return a.edit(func(t *sales.Table) { t.ToldCounted(r.Reference) })
 }

@@ -134,6 +134,8 @@ func draftOrder(t *sales.Table, s sales.Schedule, zone *time.Location, others []
 	_, badFirst := time.Parse(time.DateOnly, order.First)
 	_, badLast := time.Parse(time.DateOnly, cmp.Or(s.Last, today))
 	switch _, known := sales.Intervals[s.Every]; {
+	case device.CheckNote(s.Ref) != nil:
+		return order, device.CheckNote(s.Ref)
 	case !known:
 		return order, protocol.Errorf(BadSchedule, "a standing order is paid every day, week, fortnight, month, quarter or year")
 	case s.First == "" && !knowsDate(t):

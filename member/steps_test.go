@@ -31,6 +31,7 @@ func (w *world) act(p *phone, s step) (said []string, err error) {
 	case "notices":
 		if n := fixture.Must(p.Notice(w.requests[s[2]])); n != nil {
 			say(n.Amount, map[bool]string{true: "again"}[n.Counted])
+			err = p.ToldNoticed(w.requests[s[2]])
 		}
 	case "refunds":
 		var paid member.Paid
@@ -127,7 +128,7 @@ func (w *world) pay(p *phone, s step) (said []string, err error) {
 	draft := member.Draft{Bill: device.Bill{To: w.accounts[s[2]]}}
 	if request, found := w.requests[s[2]]; found {
 		if slices.Contains(s, "undated") {
-			request.Text = strings.Replace(request.Text, "&at=", "&unknown=", 1)
+			request.Text = strings.NewReplacer("&at=", "&unknown=", "?check=", "?unchecked=").Replace(request.Text)
 		}
 		draft = fixture.Must(p.Read(request.Text))
 	} else if draft.To == 0 { // an account that is not open yet, such as +1 for the next

@@ -145,7 +145,7 @@ func TestARequestWhoseReferenceHasNoDateIsCheckedBeyondTheWindow(t *testing.T) {
 		w := newWorld(t)
 		w.household()
 		q := w.requests["q"]
-		q.Text = strings.NewReplacer(q.Reference, "invoice-17", "&at=", date).Replace(q.Text)
+		q.Text = strings.NewReplacer(q.Reference, "invoice-17", "&at=", date, "?check=", "?unchecked=").Replace(q.Text)
 		w.requests["q"] = q
 		require.Equal(t, "0", w.plays("phone window -1", "tablet pays q online", "phone syncs", "wait 400h", "phone syncs", "phone lists"))
 		require.Equal(t, "unavailable", w.plays("phone pays q"))

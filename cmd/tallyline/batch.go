@@ -101,7 +101,7 @@ func (p *payer) payBatch(d *device.Device, path string, preview bool) (cli.Resul
 	}
 	bills := make([]device.Bill, len(b.Payments))
 	for i, row := range b.Payments {
-		bills[i] = device.Bill{To: row.To, Amount: row.Amount, Ref: row.Ref}
+		bills[i] = device.Bill{To: row.To, Amount: row.Amount, Ref: row.Ref, OnlyNote: true}
 	}
 	var saved member.Batch
 	b.Total, b.Preview = member.TotalOf(bills), preview

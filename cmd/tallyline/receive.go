@@ -95,11 +95,21 @@ func readReceipt(d *device.Device, args []string) (*protocol.Receipt, error) {
 		return nil, err
 	}
 	// What `pay` printed may be passed on whole.
-	start := bytes.NewReader(text[max(0, bytes.Index(text, []byte(device.ReceiptPrefix))):])
+	start := bytes.NewReader(text[receiptStart(text):])
 	if len(text) < maxPreamble { // a terminal would wait for a second end
 		return d.ReadReceipt(start)
 	}
 	return d.ReadReceipt(io.MultiReader(start, source))
+}
+
+// receiptStart finds the prefix in any capitals. It is 0 if there is none.
+func receiptStart(text []byte) int {
+	for at := range len(text) - len(device.ReceiptPrefix) {
+		if bytes.EqualFold(text[at:at+len(device.ReceiptPrefix)], []byte(device.ReceiptPrefix)) {
+			return at
+		}
+	}
+	return 0
 }
 
 type accepted struct {

@@ -334,8 +334,9 @@ func (t *Table) paidWithout(id string, sum Collected) bool {
 }
 
 // Count notes that the seller is being told of some parts of a bill, so that their receipts buy no goods again.
+// With untold, a receipt gets its verdict Again until ToldCounted is called.
 // It reports whether any had been counted before, and lists those whose receipts the device has.
-func (t *Table) Count(ref string, told func(*Sale) bool) (before bool, taken []string) {
+func (t *Table) Count(ref string, untold bool, told func(*Sale) bool) (before bool, taken []string) {
 	taken = []string{}
 	for _, p := range t.income(FirstRef(ref)) {
 		if s := p.Sale; told(s) {
@@ -345,6 +346,11 @@ func (t *Table) Count(ref string, told func(*Sale) bool) (before bool, taken []s
 			}
 			t.Version++
 			t.change(s, func() {
+				if untold && !s.Has(Shown|Counted) {
+					s.Marks |= Untold
+				} else if !untold && !s.Has(Shown) {
+					s.Marks &^= Untold
+				}
 				if s.Marks |= Counted; !s.Has(Dated) && protocol.Period(t.Now-s.Line.At) <= ShowWithin {
 					t.date(s)
 				}
@@ -352,6 +358,15 @@ func (t *Table) Count(ref string, told func(*Sale) bool) (before bool, taken []s
 		}
 	}
 	return before, taken
+}
+
+// ToldCounted notes that the seller could read of the parts of a bill that were counted without their receipts.
+func (t *Table) ToldCounted(ref string) {
+	for _, s := range slices.Collect(t.billed(t.Account, FirstRef(ref))) {
+		if s.countedUntold() {
+			t.change(s, func() { s.Marks &^= Untold })
+		}
+	}
 }
 
 // An OpenBill is one that the account has paid, or been paid, only a part of, or has been paid too much for in more than one payment.

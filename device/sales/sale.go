@@ -49,7 +49,7 @@ const (
 	Unseen                      // a simulation stood in for that
 	Recalled                    // and has since made the receipt
 	Dated                       // the till's own clock gave its Date
-	Untold                      // the seller may not have had the receipt's verdict
+	Untold                      // the seller may not have had its verdict, whether it was Shown or Counted
 	Lapsed                      // the receipt was paid, every grant that could back it has expired, and its hand-in is gone
 	Counted                     // the seller was told of it from the statement alone
 	Own                         // this device made it, and knows that from its log
@@ -64,6 +64,9 @@ const (
 
 // Has reports whether the sale has any of some marks.
 func (s *Sale) Has(marks Marks) bool { return s.Marks&marks != 0 }
+
+// countedUntold reports whether the sale is known from the statement alone, and the seller may not have seen it counted.
+func (s *Sale) countedUntold() bool { return s.Has(Untold) && !s.Has(Shown) }
 
 // A Receipt is what a row keeps of one. Its hand-in is stored apart, since it is large and seldom read.
 type Receipt struct {

@@ -83,7 +83,8 @@ func (t *Table) Take(c Checked, at *Counter) (Taken, error) {
 		return Taken{}, protocol.Errorf(WrongPayee, "this receipt pays account %s, not yours; do not accept it", p.Entry.To)
 	}
 	others := slices.Collect(t.under(spendKey(byNumber, p.ID())...))
-	s, h, old := t.examine(c, others)
+	untold := at != nil && at.Untold
+	s, h, old := t.examine(c, others, untold)
 	seen := t.shown(s.SpendID, s.Receipt.Signer)
 	if seen != nil && seen.Receipt.Found&LaterVersion != 0 && s.Receipt.Found&(unproven|Short) == 0 && !c.Barred {
 		t.recheck(seen, s, h)
@@ -91,7 +92,6 @@ func (t *Table) Take(c Checked, at *Counter) (Taken, error) {
 		t.complete(seen, s, h, c.Barred)
 	}
 	needsPayer := s.Receipt.Found&Short != 0 && (seen == nil || seen.Receipt.Stretched == 0)
-	untold := at != nil && at.Untold
 	again := untold && seen != nil && seen.Has(Untold) && seen.Entry == s.Entry && t.judge(seen).Receipt.Progress != Refused && t.paidBack(t.refundsToPayer(s)) < s.Amount
 	if err := t.refusal(s, seen, others, needsPayer); err != nil && !again {
 		if protocol.CodeOf(err) == protocol.Forked || err == errOldNumber {
@@ -104,6 +104,7 @@ func (t *Table) Take(c Checked, at *Counter) (Taken, error) {
 	if again {
 		s, old = seen, old && seen.Receipt.Found&OldPayment != 0
 	} else {
+		again = !old && slices.ContainsFunc(others, func(o *Sale) bool { return o.Entry == s.Entry && o.countedUntold() })
 		t.keep(s, h, others, untold)
 	}
 	k := Taken{Received: t.received(s), ID: s.ID(), Ticket: Ticket{s.SpendID, s.Receipt.Signer}, Old: old, Own: s.From == s.To}
@@ -115,13 +116,13 @@ func (t *Table) Take(c Checked, at *Counter) (Taken, error) {
 	k.OtherTill = s.Receipt.Found&(OtherTill|OldPayment) == OtherTill && !NamesTill(s.Ref)
 	if at != nil {
 		t.compare(&k, *at)
-		t.Showing(k)
+		t.Showing(k, untold)
 	}
 	return k, nil
 }
 
 // examine makes the row of a receipt, with all that the table has against it. others are the rows with its number.
-func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool) {
+func (t *Table) examine(c Checked, others []*Sale, untold bool) (s *Sale, h handIn, old bool) {
 	receipt, grant := c.Receipt, c.Grant.Result.Standing
 	s = &Sale{Kind: protocol.MovedBySpend, SpendID: c.Payment.ID(), From: grant.Account, Entry: c.Payment.Entry, Marks: Shown}
 	s.Receipt = Receipt{Signer: signerOf(&c.Payment), Found: c.Found, Tip: grant.Tip, Allowance: grant.Allowance}
@@ -134,7 +135,7 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 				age = 0
 			}
 			find(OldPayment, t.judge(o).Listed && max(age, -age, protocol.Period(t.Now-o.Line.At)) > ShowWithin)
-			old = old || o.Has(Counted)
+			old = old || o.Has(Counted) && !(untold && o.countedUntold())
 		}
 	}
 	find(OldPayment, old || t.mayBeOldAndHidden(s))
@@ -351,9 +352,10 @@ func (t *Table) compare(k *Taken, at Counter) {
 }
 
 // Showing notes that the seller is being shown a receipt's Bill, if it has one. Take does that itself.
-func (t *Table) Showing(k Taken) {
+// With untold, the other parts of its own bill wait for Told, as it does.
+func (t *Table) Showing(k Taken, untold bool) {
 	if k.Bill != nil {
-		t.Count(k.Bill.Ref, func(s *Sale) bool { return !s.Has(Shown) })
+		t.Count(k.Bill.Ref, untold && !k.Unasked, func(s *Sale) bool { return !s.Has(Shown) })
 	}
 }
 
@@ -376,6 +378,9 @@ func (t *Table) Retake(ticket Ticket, at Counter) (k Taken, found bool) {
 func (t *Table) Told(ticket Ticket) {
 	if s := t.shown(ticket.SpendID, ticket.Signer); s != nil {
 		t.change(s, func() { s.Marks &^= Untold })
+		if NamesTill(s.Ref) && t.glance(t.Account, FirstRef(s.Ref)).parts > 1 {
+			t.ToldCounted(s.Ref)
+		}
 	}
 }
 

@@ -66,6 +66,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"resumeStanding":    bridge.Func(w.ResumeStanding),
 		"receive":           bridge.WithText(p.receive),
 		"told":              bridge.Func(w.Told),
+		"toldCounted":       bridge.Func(w.ToldCounted),
 		"counted":           bridge.Func(w.Counted),
 		"arrived":           bridge.Func(w.Arrived),
 		"review":            bridge.Func(w.Review),

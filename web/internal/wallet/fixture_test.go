@@ -185,6 +185,7 @@ func (p *phone) take(receipt string, r *Request) Received {
 func (p *phone) notice(r *Request) *member.Noticed {
 	noticed := fixture.Must(p.Counted(p.t.Context(), *r))
 	require.NotNil(p.t, noticed)
+	fixture.Must(p.ToldCounted(p.t.Context(), *r))
 	return noticed
 }
 

@@ -98,7 +98,7 @@ func receivedOf(v member.Verdict) Received {
 
 // Receive checks a receipt and keeps it. It needs no network. Until Told is called, the same receipt gets its verdict Again.
 func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
-	if !strings.HasPrefix(strings.ToLower(in.Text), device.ReceiptPrefix) && !strings.HasPrefix(in.Text, device.LaterPrefix) {
+	if _, ok := device.CutReceiptPrefix(in.Text); !ok && !strings.HasPrefix(in.Text, device.LaterPrefix) {
 		return Received{}, protocol.Errorf(NotAReceipt, "this is not a receipt")
 	}
 	var v member.Verdict
@@ -160,4 +160,9 @@ func (w *Wallet) Arrived(_ context.Context, r Request) (*member.Noticed, error) 
 // Counted must succeed before the till calls such a sale good, and be called once for each verdict. See member.Account.Notice.
 func (w *Wallet) Counted(_ context.Context, r Request) (*member.Noticed, error) {
 	return w.own.Notice(r)
+}
+
+// ToldCounted is Told for such a sale.
+func (w *Wallet) ToldCounted(_ context.Context, r Request) (None, error) {
+	return None{}, w.own.ToldNoticed(r)
 }

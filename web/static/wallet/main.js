@@ -1,5 +1,6 @@
 // Draws the wallet, which boot.js has started, and decides which screen an address shows.
 
+import { lockWhenLeft } from "./away.js";
 import { keepOffline } from "./offline.js";
 import { billElsewhere, bills, newBill, sent } from "./screens/bills.js";
 import { bookkeeper } from "./screens/bookkeeper.js";
@@ -8,7 +9,7 @@ import { history } from "./screens/history.js";
 import { home } from "./screens/home.js";
 import { install, showDownload } from "./screens/install.js";
 import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
-import { abandon, forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
+import { abandon, forgotLock, lock, locked } from "./screens/lock.js";
 import { carried, openReply, parcels, sendParcel, takeParcel } from "./screens/parcels.js";
 import { openBill, pay, payTo, refund } from "./screens/pay.js";
 import { payment, rename } from "./screens/payment.js";
@@ -63,8 +64,8 @@ try {
   route();
   addEventListener("hashchange", route);
   onChange(() => (state.phase === shownPhase ? redrawIfChanged() : route()));
+  lockWhenLeft(); // first, so that coming back starts no sync in a wallet that must lock
   syncByItself();
-  lockWhenLeft();
 } catch (error) {
   present(broken, error);
 }

@@ -8,35 +8,10 @@ import { askPasskey, makePasskey, mayHavePasskeys } from "../passkey.js";
 import { problemOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go } from "../shell.js";
-import { change, refresh, startOver, state } from "../state.js";
+import { change, startOver, state } from "../state.js";
 import { syncSoon } from "../sync.js";
 
-// A lock keeps whoever holds the phone from paying. It is off until the member
-// sets it, since a locked wallet cannot sync. Set it on a phone that others can reach (journal/keys.md).
-const lockAfterMs = 2 * 60 * 1000;
-const clockSlackMs = 2000;
-
 const secretField = (name, label, props) => field(name, label, { type: "password", required: true, ...props });
-
-/** Starts afresh, and so forgets the key, when the member comes back after a while. */
-export function lockWhenLeft() {
-  const clocks = () => [Date.now(), performance.now()];
-  const lockIfSet = () => Boolean(state.lock.kind) && state.phase !== "locked" && (location.reload(), true);
-  let left = clocks();
-  document.addEventListener("visibilitychange", async () => {
-    if (document.hidden) return void (left = clocks());
-    // The date can be set, and the other clock may stop while the phone sleeps. If they disagree, any time may have passed.
-    const [byDate, byTicks] = clocks().map((now, i) => now - left[i]);
-    if (byTicks <= lockAfterMs && Math.abs(byDate - byTicks) <= clockSlackMs) return;
-    // A tab that was frozen has not heard of a lock that was set meanwhile, so nothing can be pressed until it has looked.
-    const focused = /** @type {HTMLElement} */ (document.activeElement);
-    document.body.inert = true;
-    if (lockIfSet()) return;
-    await refresh().catch(() => location.reload());
-    document.body.inert = lockIfSet();
-    focused?.focus({ preventScroll: true });
-  });
-}
 
 async function unlock(secret) {
   await change("unlock", secret);

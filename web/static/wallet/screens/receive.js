@@ -25,13 +25,17 @@ const readMs = 2000;
 const scanning = new EventTarget();
 let counting; // the last sale that was noticed, until it is shown
 let shown = []; // the IDs of its payments, once it is
-let telling; // the last verdict, until it is noted as told
+let telling; // the verdicts so far, until they are noted as told
 
-/** Notes that a verdict was told, once it could be read. Until then, or if that fails, its receipt gets it again, with a warning. */
-function tell({ ticket }) {
+/**
+ * Notes that a verdict was told, once it could be read. Until then, or if that fails, its receipt gets it again, with a warning.
+ * @param {{ticket?: string, request?: object}} verdict a sale that was noticed has no ticket
+ */
+function tell({ ticket, request }) {
   const drawn = new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
   const read = timeToRead();
-  telling = drawn.then(() => read).then(() => call("told", ticket)).catch(() => {});
+  const noted = drawn.then(() => read).then(() => (ticket ? call("told", ticket) : call("toldCounted", request))).catch(() => {});
+  telling = Promise.all([telling, noted]).then(() => {});
 }
 
 /** Resolves once the screen has been in view for long enough at a stretch, or the seller has gone on from it. */
@@ -98,6 +102,7 @@ async function noticePayment(request, checks, signal) {
     if (signal.aborted) return;
     const [{ other, name, time }] = payments;
     present(kept, { outcome: "good", amount, from: other, name, time, confirmed: true, request, again, bill: request.reference });
+    tell({ request });
     shown = payments.map(({ id }) => id);
   }
   follow(() => call("arrived", request), count, signal);
@@ -163,7 +168,7 @@ function tooMuch({ bill }, signal) {
 function keepUnderReview(received, signal) {
   const { request, again } = received;
   const show = (now) => (now.outcome === "not_paid" ? present(bad, { request, code: now.reason }) : present(kept, { ...now, request, again }));
-  follow(() => call("review", received), (now) => now && show(now), signal);
+  follow(() => call("review", received), (now) => now && (tell(now), show(now)), signal);
 }
 
 /** The tone, the picture and the heading of a member.Outcome. */
