@@ -118,6 +118,8 @@ func (d *Device) asked(ref string) bool {
 
 func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }
 
+var errGarbledInvoice = protocol.Errorf(BadInvoice, "the request for payment is garbled or cut short; have it shown or sent again, and copy all of it")
+
 // ParseInvoice reads an invoice that is meant for a ledger. The bill's Amount
 // is 0 if the invoice leaves it to the payer.
 func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
@@ -128,11 +130,8 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 		return Bill{}, protocol.Errorf(BadInvoice, "this is not a request for payment; one starts with %q", InvoicePrefix)
 	}
 	options, err := url.ParseQuery(u.RawQuery)
-	if err != nil || damaged(u, options) {
-		return Bill{}, protocol.Errorf(BadInvoice, "the request for payment is garbled or cut short; have it shown or sent again, and copy all of it")
-	}
-	if hint := options.Get("ledger"); hint != "" && hint != ledgerHint(ledger) {
-		return Bill{}, protocol.Errorf(protocol.WrongLedger, "the request for payment is from another ledger, so this device cannot pay it")
+	if err != nil {
+		return Bill{}, errGarbledInvoice
 	}
 	if bill.To, err = protocol.ParseAccount(strings.TrimPrefix(u.Path, "/")); err != nil {
 		return Bill{}, err
@@ -141,6 +140,12 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 		if bill.Amount, err = protocol.ParseAmount(strings.TrimPrefix(options.Get("amount"), currency)); err != nil {
 			return Bill{}, err
 		}
+	}
+	if damaged(u, options) {
+		return Bill{}, errGarbledInvoice
+	}
+	if hint := options.Get("ledger"); hint != "" && hint != ledgerHint(ledger) {
+		return Bill{}, protocol.Errorf(protocol.WrongLedger, "the request for payment is from another ledger, so this device cannot pay it")
 	}
 	// The count only saves space in the receipt, so a bad one is as good as none.
 	if n, err := strconv.ParseUint(options.Get("committees"), 10, 32); err == nil {
