@@ -133,6 +133,9 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 	if err != nil {
 		return Bill{}, errGarbledInvoice
 	}
+	if hint := options.Get("ledger"); hint != "" && hint != ledgerHint(ledger) {
+		return Bill{}, protocol.Errorf(protocol.WrongLedger, "the request for payment is from another ledger, so this device cannot pay it")
+	}
 	if bill.To, err = protocol.ParseAccount(strings.TrimPrefix(u.Path, "/")); err != nil {
 		return Bill{}, err
 	}
@@ -140,12 +143,6 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 		if bill.Amount, err = protocol.ParseAmount(strings.TrimPrefix(options.Get("amount"), currency)); err != nil {
 			return Bill{}, err
 		}
-	}
-	if damaged(u, options) {
-		return Bill{}, errGarbledInvoice
-	}
-	if hint := options.Get("ledger"); hint != "" && hint != ledgerHint(ledger) {
-		return Bill{}, protocol.Errorf(protocol.WrongLedger, "the request for payment is from another ledger, so this device cannot pay it")
 	}
 	// The count only saves space in the receipt, so a bad one is as good as none.
 	if n, err := strconv.ParseUint(options.Get("committees"), 10, 32); err == nil {
@@ -162,6 +159,8 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 	// The reference is shown to the payer before any entry is made of it.
 	if err := (&protocol.Entry{Amount: 1, Ref: bill.Ref}).Check(); err != nil {
 		return Bill{}, err
+	} else if damaged(u, options) {
+		return Bill{}, errGarbledInvoice
 	}
 	return bill, nil
 }

@@ -12,6 +12,6 @@ Requests of earlier releases must still be read, and earlier releases must still
 | A check of the values of `amount`, `instruction`, `at`, `most` and `age`, as the first option | Chosen. It costs 13 bytes, so a request with a card of five signatures grows from 402 to 415. |
 
 The first draft also covered the account's number. That number has check digits of its own, and two tests rightly expect a request with another number to be read and to show no name.
-The first draft also made the check before reading the amount, which turned the documented `bad_amount` into `bad_invoice`.
+The first draft also made the check first, which turned documented refusals such as `bad_amount` into `bad_invoice`.
 
 The check has 24 bits and no secret. It finds accidents, and no forgery. It does not cover a note, or the `till` of a printed code: without those the right account still gets the right amount, and no bill stays open.
