@@ -72,14 +72,15 @@ func (d *Device) newRef() string {
 func (d *Device) singleInvoice(ref string, due protocol.Amount, round int, made protocol.Time) (string, error) {
 	uri, err := d.invoice(due)
 	ref, _ = sales.WithDue(ref, due, round)
-	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(ref), d.roster.Epoch()+1, made/minute), err
+	return withCheck(fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(ref), d.roster.Epoch()+1, made/minute)), err
 }
 
 // StandingInvoice asks for any number of payments, as a printed fare does. It has no reference.
 func (d *Device) StandingInvoice(amount protocol.Amount) (string, error) {
 	return get(d, func() (string, error) {
 		d.openStall()
-		return d.invoice(amount)
+		uri, err := d.invoice(amount)
+		return withCheck(uri), err
 	})
 }
 
@@ -117,6 +118,8 @@ func (d *Device) asked(ref string) bool {
 
 func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }
 
+var errGarbledInvoice = protocol.Errorf(BadInvoice, "the request for payment is garbled or cut short; have it shown or sent again, and copy all of it")
+
 // ParseInvoice reads an invoice that is meant for a ledger. The bill's Amount
 // is 0 if the invoice leaves it to the payer.
 func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
@@ -128,7 +131,7 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 	}
 	options, err := url.ParseQuery(u.RawQuery)
 	if err != nil {
-		return Bill{}, protocol.Errorf(BadInvoice, "the request for payment is garbled; have it shown or sent again")
+		return Bill{}, errGarbledInvoice
 	}
 	if hint := options.Get("ledger"); hint != "" && hint != ledgerHint(ledger) {
 		return Bill{}, protocol.Errorf(protocol.WrongLedger, "the request for payment is from another ledger, so this device cannot pay it")
@@ -156,6 +159,8 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 	// The reference is shown to the payer before any entry is made of it.
 	if err := (&protocol.Entry{Amount: 1, Ref: bill.Ref}).Check(); err != nil {
 		return Bill{}, err
+	} else if damaged(u, options) {
+		return Bill{}, errGarbledInvoice
 	}
 	return bill, nil
 }
