@@ -19,9 +19,10 @@ func setReference(e *protocol.Entry, text string) {
 	}
 }
 
-// CheckNote refuses a note that would be read as a request's reference if it stood alone in a payment, as "till-9-float" or "Fare @till2" would.
+// CheckNote refuses a note that would be read as a request's reference if it stood alone in a payment, as "till-9-float" would.
+// A text in the form of a real reference passes, since a script may pay a request by giving that.
 func CheckNote(note string) error {
-	if till := protocol.AskedBy(note); till != 0 {
+	if till := protocol.TillOf(note); till != 0 && !sales.WellFormed(note) {
 		return protocol.Errorf(protocol.Malformed, "the note %q would be taken for a request of device %d; write it another way, such as with spaces in \"till %d\"", note, till, till)
 	}
 	return nil

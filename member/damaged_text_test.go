@@ -54,7 +54,10 @@ func TestANoteThatWouldNameATillIsRefusedUnlessItWasPaidBefore(t *testing.T) {
 	w.shop()
 	phone, shop := w.phones["phone"], w.accounts["shop"]
 	w.plays("phone syncs")
-	for _, note := range []string{"till-9-float", "Float @till2"} {
+	for _, real := range []string{"till-7-eKq3x9TbwB7K", "till-7-eKq3x9TbwB7K/12.50", "Fare @till2"} {
+		fixture.Must(phone.Pay(t.Context(), nil, device.Name{Text: "by " + real}, member.Draft{Bill: device.Bill{To: shop, Amount: 1, Ref: real}}))
+	}
+	for _, note := range []string{"till-9-float", "till-2-float of May"} {
 		bill, name := device.Bill{To: shop, Amount: 1, Ref: note}, device.Name{Text: note}
 		_, err := phone.Pay(t.Context(), nil, name, member.Draft{Bill: bill})
 		fixture.WantCode(t, err, protocol.Malformed)

@@ -91,6 +91,14 @@ func BilledSince(ref string) int64 {
 	return 0
 }
 
+// WellFormed reports whether a reference has the form that every release gives to those of single requests.
+func WellFormed(ref string) bool {
+	ref = FirstRef(ref)
+	word := ref[strings.LastIndex(ref, "-")+1:]
+	_, isNumber := new(big.Int).SetString(word, refBase)
+	return TillOf(ref) != 0 && len(word) == refDigits+TagLength && isNumber
+}
+
 // NamesTill reports whether a spend's reference answers a single invoice, whose receipt only one device calls good.
 func NamesTill(ref string) bool { return TillOf(ref) != 0 }
 
