@@ -19,6 +19,7 @@ func (h *history) play() {
 	h.membersOrders()
 	h.invitations()
 	h.pledgesAndMemos(shop)
+	h.overtakenParcel(shop)
 	h.provedClaim(shop)
 	h.quotas()
 	h.payments(shop)
@@ -89,6 +90,20 @@ func (h *history) pledgesAndMemos(shop p.AccountID) {
 	h.expect(p.OK, p.Memo{Device: d.Device, Of: d.Device, Number: 1, Body: []byte("rent, milk")}.Sign(h.coop.Ledger, d.Key))
 	h.order(p.OK, p.Action{Kind: p.ReportLost, Account: m.id, Device: d.Device}, m.recovery)
 	h.expect(p.OK, p.Memo{Device: other.Device, Of: d.Device, Number: 2, Body: []byte("milk")}.Sign(h.coop.Ledger, other.Key))
+}
+
+// overtakenParcel has a parcel's request win a grant after a later payment has been handed in. Its device then pledges a part of a bill.
+func (h *history) overtakenParcel(shop p.AccountID) {
+	d := h.open(100_00, 1).phones[0]
+	d.sync(p.OK, 10_00)
+	d.Add(p.Entry{To: shop, Amount: 1_00})
+	const number = 100
+	carried := d.Sync(1, 1, p.Request{Number: number, Demand: p.Demand{Want: 20_00}, Carried: true, Used: 1_00})
+	d.Add(p.Entry{To: shop, Amount: 2_00})
+	h.expect(p.OK, d.HandIn(0, 2))
+	h.expect(p.OK, carried)
+	part := p.Pledge{Device: d.Device, To: shop, Ref: "till-1-part", After: 2, Height: h.ledger.Height(), Time: h.ledger.Time(), NextRequest: number + 1, Due: 5_00, Amount: 2_00}
+	h.expect(p.OK, part.Sign(h.coop.Ledger, d.Key))
 }
 
 // provedClaim makes good a lost device's sale that the ledger has never seen.
