@@ -8,6 +8,6 @@ Found by: a tester, at e5629717.
 
 **Cause.** The probe asked whether the archive was whole, and not the index.
 
-**Fix.** It asks both. So a node that is building its index also counts as one of the two that may lack history in any other change of committee.
+**Fix.** It asks both, if the order brings new rules. The first fix asked both for every order, which was bug 4252.
 
-**Test.** `TestANodeLacksHistoryUntilItsIndexIsWhole`, in `internal/node/membership`.
+**Test.** `TestOnlyNewRulesWaitForAnIndex`, in `internal/node/membership`.

@@ -14,7 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
-func TestANodeLacksHistoryUntilItsIndexIsWhole(t *testing.T) {
+func TestOnlyNewRulesWaitForAnIndex(t *testing.T) {
 	dir, quiet := t.TempDir(), slog.New(slog.DiscardHandler)
 	require.NoError(t, os.CopyFS(dir, os.DirFS("../../../testdata/frozen/version4/node")))
 	require.NoError(t, os.Chmod(filepath.Join(dir, "node.key"), 0o600))
@@ -28,7 +28,9 @@ func TestANodeLacksHistoryUntilItsIndexIsWhole(t *testing.T) {
 	require.NoError(t, r.Load(t.Context(), from))
 	p.SetCaughtUp(true)
 
-	asked := question{boxKey: folder.BoxSecret().Public()}
+	asked := question{rules: roster.Committee().Rules, boxKey: folder.BoxSecret().Public()}
+	require.Equal(t, fit, p.fitness(asked), "a steward can be removed meanwhile")
+	asked.rules++
 	require.Equal(t, lacksHistory, p.fitness(asked))
 	require.NoError(t, r.Store.Reindex(t.Context(), from))
 	require.Equal(t, fit, p.fitness(asked))

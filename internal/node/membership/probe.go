@@ -316,8 +316,9 @@ func (p *Prober) answerProbe(_ context.Context, _ peer.ID, request []byte) ([]by
 }
 
 func (p *Prober) fitness(q question) fitness {
+	inForce := p.members.Roster().Committee().Rules
 	switch {
-	case max(q.rules, p.members.Roster().Committee().Rules) > protocol.NewestRules && !p.anyRules:
+	case max(q.rules, inForce) > protocol.NewestRules && !p.anyRules:
 		return lacksRules
 	case q.boxKey != p.members.home.BoxSecret().Public():
 		return lacksSecret
@@ -332,7 +333,7 @@ func (p *Prober) fitness(q question) fitness {
 	}
 	if !p.hasCaughtUp.Load() || p.replica.Store.Height()+probeSlack < q.height {
 		return behind
-	} else if p.replica.Store.Lacking() > 0 || p.replica.Store.Reindexing() {
+	} else if p.replica.Store.Lacking() > 0 || q.rules > inForce && p.replica.Store.Reindexing() {
 		return lacksHistory
 	} else if p.members.Seated() && !p.hasVoted() {
 		return sitsOut
