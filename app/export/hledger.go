@@ -32,7 +32,7 @@ type renderer struct {
 	page    func(protocol.Query) (*protocol.View, error)
 	closing []protocol.PastBalance // of every account, in order
 
-	rules  int       // the ledger's version, which decides the wording
+	form   int       // as in its heading
 	copied *comparer // the journal that is being made again, if any
 }
 
@@ -44,8 +44,8 @@ func (r *renderer) writeEither(text, firstRelease string) {
 	r.out.WriteString(text)
 }
 
-func render(w io.Writer, roster *protocol.Roster, at protocol.Outcome, days protocol.Days, page func(protocol.Query) (*protocol.View, error)) (Books, error) {
-	r := &renderer{Books: Books{Days: days, Height: at.Height, Time: at.Time, Outcome: at.Hash(roster.Ledger)}, out: bufio.NewWriterSize(w, 64<<10), page: page, rules: roster.Committee().Rules}
+func render(w io.Writer, roster *protocol.Roster, at protocol.Outcome, days protocol.Days, form int, page func(protocol.Query) (*protocol.View, error)) (Books, error) {
+	r := &renderer{Books: Books{Days: days, Height: at.Height, Time: at.Time, Outcome: at.Hash(roster.Ledger)}, out: bufio.NewWriterSize(w, 64<<10), page: page, form: form}
 	r.copied, _ = w.(*comparer)
 	fmt.Fprintf(r.out, "; %s\n; ledger %s, as of block %d\n", plain(roster.Charter.Name), roster.Ledger, at.Height)
 	if days != (protocol.Days{}) {
@@ -96,7 +96,11 @@ func (r *renderer) read(q protocol.Query) (*protocol.View, error) {
 }
 
 func (r *renderer) writeAccounts() error {
-	for q, more := (protocol.Query{Kind: protocol.QueryBalances, Height: r.Height}), true; more; more = q.Account != 0 {
+	q := protocol.Query{Kind: protocol.QueryBalances, Height: r.Height}
+	if r.form == secondForm {
+		q.Since = protocol.AcrossGaps
+	}
+	for more := true; more; more = q.Account != 0 {
 		view, err := r.read(q)
 		if err != nil {
 			return err
@@ -147,7 +151,7 @@ func (r *renderer) writeOpening() (cursor []byte, _ error) {
 	}
 	fmt.Fprintf(r.out, "\n%s opening balances\n", r.From.Day())
 	form := "    %s  = %s\n" // This sets a balance, and so adds nothing if the period before has been read.
-	if r.rules < 5 {
+	if r.form != secondForm {
 		form = "    %s  %s\n"
 	}
 	for _, row := range past.Rows {
@@ -189,7 +193,7 @@ func (r *renderer) writePosting(p *protocol.Posting) error {
 		fmt.Fprintf(r.out, "\n%s ", date)
 		if line.Device == 0 { // Its line may have only part of the reference, and every release must write the same.
 			r.out.WriteString(describe(&line, p.Ref))
-		} else if line.Refund != (protocol.SpendID{}) && line.Kind == protocol.MovedBySpend && r.rules >= 5 {
+		} else if line.Refund != (protocol.SpendID{}) && line.Kind == protocol.MovedBySpend && r.form == secondForm {
 			fmt.Fprintf(r.out, "(%d:%d) refund of %d:%d  ;", line.Device, line.Seq, line.Refund.Device, line.Refund.Seq)
 		} else if spelt := line.Spelt().Ref; spelt == line.Ref {
 			r.out.WriteString(describe(&line, line.Ref))

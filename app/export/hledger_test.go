@@ -47,6 +47,15 @@ func TestAPeriodHasItsOwnDaysBetweenTheBalancesOfThose(t *testing.T) {
 		sync(protocol.TimeOf(begins.AddDate(0, 0, 1))-1, fixture.Spend(2, 1), fixture.Spend(9, 7))
 	}
 
+	page := func(q protocol.Query) (*protocol.View, error) {
+		switch q.Kind {
+		case protocol.QueryBalances:
+			return &protocol.View{Balances: fixture.Must(l.Balances(&q))}, nil
+		case protocol.QueryPastBalances:
+			return &protocol.View{Past: fixture.Must(index.PastBalances(t.Context(), &q))}, nil
+		}
+		return &protocol.View{Journal: fixture.Must(index.Journal(t.Context(), &q))}, nil
+	}
 	written := map[[2]string]string{}
 	for _, c := range []struct {
 		first, last      string
@@ -60,22 +69,17 @@ func TestAPeriodHasItsOwnDaysBetweenTheBalancesOfThose(t *testing.T) {
 		{"2026-01-01", "2027-01-31", 0, "", "0.00"},
 		{"2027-02-04", "", 8, "3.03", "5.05"},
 	} {
-		var text strings.Builder
-		books, err := render(&text, coop.Roster, last, fixture.Must(protocol.ParseDays(c.first, c.last)), func(q protocol.Query) (*protocol.View, error) {
-			switch q.Kind {
-			case protocol.QueryBalances:
-				return &protocol.View{Balances: fixture.Must(l.Balances(&q))}, nil
-			case protocol.QueryPastBalances:
-				return &protocol.View{Past: fixture.Must(index.PastBalances(t.Context(), &q))}, nil
-			}
-			return &protocol.View{Journal: fixture.Must(index.Journal(t.Context(), &q))}, nil
-		})
+		var text, firstForm strings.Builder
+		days := fixture.Must(protocol.ParseDays(c.first, c.last))
+		fixture.Must(render(&firstForm, coop.Roster, last, days, 0, page))
+		books, err := render(&text, coop.Roster, last, days, secondForm, page)
 		require.NoError(t, err)
 		require.Equal(t, 2, books.Accounts)
 		require.Equal(t, c.spends, strings.Count(text.String(), ") spend"), c)
 		require.True(t, strings.HasSuffix(text.String(), fmt.Sprintf("%s  0 = %s\n", name(2), c.closing)), text.String())
 		if c.opening != "" {
 			require.Contains(t, text.String(), fmt.Sprintf("%s opening balances\n    %s  = -%s\n    %s  = %[3]s\n", c.first, name(1), c.opening, name(2)))
+			require.Contains(t, firstForm.String(), fmt.Sprintf("%s opening balances\n    %s  -%s\n    %s  %[3]s\n", c.first, name(1), c.opening, name(2)))
 		}
 		if hledger, err := exec.LookPath("hledger"); err == nil {
 			check := exec.Command(hledger, "-f", "-", "check", "--strict", "ordereddates")
@@ -95,9 +99,9 @@ func TestAPeriodHasItsOwnDaysBetweenTheBalancesOfThose(t *testing.T) {
 
 func TestARefundNamesWhatItRefunds(t *testing.T) {
 	run := protocol.NewSegment(7, 3, protocol.Hash{}, []protocol.Entry{{To: 1, Amount: 5_00, Refund: protocol.SpendID{Device: 4, Seq: 2}}})
-	for rules, want := range map[int]string{4: "(7:3) spend  ;", 5: "(7:3) refund of 4:2  ;"} {
+	for form, want := range map[int]string{0: "(7:3) spend  ;", secondForm: "(7:3) refund of 4:2  ;"} {
 		var text strings.Builder
-		r := renderer{out: bufio.NewWriter(&text), rules: rules}
+		r := renderer{out: bufio.NewWriter(&text), form: form}
 		require.NoError(t, r.writePosting(&protocol.Posting{Account: 2, Accounts: 3, Run: run}))
 		require.NoError(t, r.out.Flush())
 		require.Contains(t, text.String(), want)

@@ -29,7 +29,12 @@ type heading struct {
 	Certificate   []byte `json:"certificate"`
 	Handovers     string `json:"handovers"`
 	protocol.Days `json:"period,omitzero"`
+	Form          int `json:"form,omitzero"`
 }
+
+// secondForm assigns opening balances and names what a refund refunds. Earlier releases cannot verify it, so it begins with
+// version 5 of the rules. They can still export such a ledger, so it is the heading, and not the ledger, that tells a file's form.
+const secondForm = 2
 
 func comment(mark string, v any) []byte {
 	text, _ := json.Marshal(v) // it has nothing that JSON cannot hold
@@ -49,11 +54,15 @@ func WriteJournal(ctx context.Context, w io.Writer, c *client.Client, key ed2551
 	if err := checkDays(days, roster, &certificate); err != nil {
 		return Books{}, err
 	}
-	if _, err := w.Write(comment(certificateMark, heading{certificate.Encode(), string(roster.HandoversText()), days})); err != nil {
+	h := heading{Certificate: certificate.Encode(), Handovers: string(roster.HandoversText()), Days: days}
+	if roster.Committee().Rules >= 5 {
+		h.Form = secondForm
+	}
+	if _, err := w.Write(comment(certificateMark, h)); err != nil {
 		return Books{}, err
 	}
 	begin, end := max(days.From, roster.Charter.Founded), cmp.Or(days.Until, certificate.Outcome.Time)
-	return render(w, roster, certificate.Outcome, days, func(q protocol.Query) (*protocol.View, error) {
+	return render(w, roster, certificate.Outcome, days, h.Form, func(q protocol.Query) (*protocol.View, error) {
 		signed, err := c.Reader(key).ReadSigned(ctx, q)
 		if protocol.CodeOf(err) == protocol.StaleHeight || c.Roster().Epoch() != roster.Epoch() {
 			return nil, protocol.Errorf(protocol.StaleHeight, "the ledger moved on too far while it was read; try again when it is quieter")
@@ -128,6 +137,9 @@ func (c *comparer) verify(known *protocol.Roster) (Books, error) {
 	if err := c.readComment(certificateMark, &h); err != nil {
 		return Books{}, err
 	}
+	if h.Form != 0 && h.Form != secondForm {
+		return Books{}, errDiffers
+	}
 	certificate, err := protocol.DecodeCertificate(h.Certificate)
 	if err != nil {
 		return Books{}, err
@@ -147,7 +159,7 @@ func (c *comparer) verify(known *protocol.Roster) (Books, error) {
 		return Books{}, err
 	}
 	c.line++
-	books, err := render(c, roster, certificate.Outcome, h.Days, func(q protocol.Query) (view *protocol.View, err error) {
+	books, err := render(c, roster, certificate.Outcome, h.Days, h.Form, func(q protocol.Query) (view *protocol.View, err error) {
 		var signed client.Signed
 		if err := c.readComment(pageMark, &signed); err != nil {
 			return nil, err

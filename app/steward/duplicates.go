@@ -222,7 +222,7 @@ func (r register) readNamesakes(ctx context.Context, reader client.Reader, membe
 // eachAccount reads every account but those of an import that was undone.
 func eachAccount(ctx context.Context, reader client.Reader, progressed func(), take func(account protocol.AccountID, name, memberNo string)) error {
 	for first := protocol.Reserve + 1; first != 0; progressed() {
-		view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryBalances, Account: first})
+		view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryBalances, Account: first, Since: protocol.AcrossGaps})
 		if err != nil {
 			return err
 		}

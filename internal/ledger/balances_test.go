@@ -24,11 +24,14 @@ func TestPaidVacantNumbersShareAPageOfBalances(t *testing.T) {
 		0:  {0: 0, payer.id: -10, 10: 1, 12: 2, 13: 3, 70_000: 4, newcomer.id: 0},
 		11: {12: 2, 13: 3, 70_000: 4, newcomer.id: 0},
 	} {
-		page, got := fixture.Must(w.Balances(&p.Query{Height: w.Height(), Account: first})), map[p.AccountID]p.Amount{}
+		page, got := fixture.Must(w.Balances(&p.Query{Height: w.Height(), Account: first, Since: p.AcrossGaps})), map[p.AccountID]p.Amount{}
 		for account, row := range page.From(first) {
 			got[account] = row.Balance
 		}
 		require.Equal(t, want, got)
 		require.Zero(t, page.Next)
 	}
+	unasked := fixture.Must(w.Balances(&p.Query{Height: w.Height()}))
+	require.Len(t, unasked.Rows, 2, "a reader that counts rows is given no gap")
+	require.EqualValues(t, 10, unasked.Next)
 }

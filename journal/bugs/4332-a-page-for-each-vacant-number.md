@@ -12,4 +12,4 @@ Found by: a tester, at e5629717.
 
 **Test.** `TestPaidVacantNumbersShareAPageOfBalances` in `internal/ledger`.
 
-**Cost.** A program that reads `balances` under version 5 must heed `account`. Earlier versions keep their pages, since nodes of two releases must sign the same answer. A paid vacant number still takes a row, as any account does.
+**Cost.** The query must ask for such pages. The first fix gave them to every reader, and a review of it found that a released program would have counted rows and put balances under the wrong numbers. Earlier versions keep their pages, since nodes of two releases must sign the same answer. A paid vacant number still takes a row, as any account does.
