@@ -32,7 +32,7 @@ let telling; // the verdicts so far, until they are noted as told
  * @param {{ticket?: string, request?: object}} verdict a sale that was noticed has no ticket
  */
 function tell({ ticket, request }) {
-  const drawn = new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
+  const drawn = new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve, 0)));
   const read = timeToRead();
   const noted = drawn.then(() => read).then(() => (ticket ? call("told", ticket) : call("toldCounted", request))).catch(() => {});
   telling = Promise.all([telling, noted]).then(() => {});
