@@ -48,6 +48,15 @@ func TestAnOrderOutlivesADeviceThatIsLostWhileItTakesItOver(t *testing.T) {
 	})
 }
 
+func TestTheSyncThatTakesAnOrderOverListsWhatItPays(t *testing.T) {
+	w := newWorld(t)
+	heir := w.lostWithRentDue()
+	require.NoError(t, heir.NoteDue())
+	takeOver(w, heir.Account)
+	require.Equal(t, []string{"20.00"}, w.balances("ben"))
+	require.Len(t, fixture.Must(heir.UntoldInstalments()), 1)
+}
+
 func TestASyncWithNoChangeOfOrdersMakesNoMoreRequests(t *testing.T) {
 	w := newWorld(t)
 	requests := func(name string) int32 {

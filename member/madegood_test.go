@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/member"
 	"ferrowmere.coop/tallyline/protocol"
@@ -135,6 +136,26 @@ func TestABillThatIsMadeGoodIsToldOnceAndCanBeRefunded(t *testing.T) {
 	require.Empty(t, w.plays("till refunds r"))
 	require.Equal(t, "refunded 10.00", w.plays("till finds a"))
 	require.Equal(t, "over_refund", w.plays("till refunds r 0.01"))
+}
+
+func TestTheBooksGiveTheBillOfASaleThatIsMadeGood(t *testing.T) {
+	w := waitsBehindAGap(t)
+	till := w.phones["till"]
+	billed := func() (sum protocol.Amount) {
+		page, _, err := w.client().Lines(t.Context(), till.Device, sales.Gap{Top: w.live.Height()})
+		require.NoError(t, err)
+		for _, line := range page.Lines {
+			require.Equal(t, "a", fixture.Must(device.FromTable(till.Device, func(t *sales.Table) sales.Purpose { return t.PurposeOf(&line) })).Bill, line.Kind)
+			if sum += line.Amount; line.From == w.accounts["shop"] {
+				sum -= 2 * line.Amount
+			}
+		}
+		return sum
+	}
+	w.plays("make-good r 6.00 from ana off till", "till syncs", "till refunds r 4.00", "till syncs")
+	require.EqualValues(t, 2_00, billed())
+	w.plays("stall syncs", "till syncs", "till syncs")
+	require.EqualValues(t, 6_00, billed(), "once the spend is confirmed, and what was made good has gone back")
 }
 
 func TestABillThatIsPartlyMadeGoodWaitsForItsReceipt(t *testing.T) {

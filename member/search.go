@@ -26,7 +26,7 @@ func wordOf(typed string) word {
 }
 
 func (w word) isIn(p *sales.Payment, amount, text string) bool {
-	if p.Kind == protocol.MovedBySpend && w.text == strings.TrimRight(p.ID, "b") { // the sides of a fork have one number
+	if p.Kind == protocol.MovedBySpend && strings.TrimPrefix(w.text, "#") == strings.TrimRight(p.ID, "b") { // the sides of a fork have one number
 		return true
 	}
 	if w.amount != 0 && (w.amount == p.Signed() || !w.signed && w.amount == p.Amount) {

@@ -36,6 +36,11 @@ func (a Account) NoteDue() error {
 	if len(orders) == 0 {
 		return err
 	}
+	for i, s := range orders {
+		if s.Legacy.Stage == sales.Accepted || s.Legacy.Stage == sales.Insisted { // AfterSync takes it over, and then pays it
+			orders[i].Legacy.Stage = sales.Owned
+		}
+	}
 	due, dueErr := a.dueOf(orders)
 	status, statusErr := a.Device.Status()
 	if err = cmp.Or(err, dueErr, statusErr); err != nil || len(due) == 0 {

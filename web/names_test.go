@@ -14,7 +14,7 @@ func TestLong_APayerWhoTypesANumberAndANameIsToldWhetherTheyMatch(t *testing.T) 
 	ada.Type("Account number", mill.String())
 	ada.Type("Amount", "5")
 	ada.Inspect("name-check-form")
-	for _, step := range [][3]string{{"Tom Reed", "does not match", "differs"}, {"ferrowmere mill", "The name matches", "matches"}, {"Flour Mill", "was not checked", "offline"}} {
+	for _, step := range [][3]string{{"Tom Reed", "does not match", "differs"}, {"ferrowmere mill", "The name matches", "matches"}, {"Flour Mill", "that you typed was not checked", "offline"}} {
 		ada.phone.SetOnline(step[2] != "offline")
 		ada.Type("Their name", step[0])
 		ada.Press("Continue")

@@ -33,7 +33,7 @@ func TestLong_APayerIsToldOfABounceAndOfARequestThatIsPaidAlready(t *testing.T) 
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	ada.draft(800_000, "9.00", "")
 	ada.Press("Pay 9.00")
-	ada.See("Not paid", "no account with that number")
+	ada.See("Payment failed", "Not paid", "no account with that number")
 	ada.Press("Back")
 	ada.See("Up to date")
 	if text := ada.Text(); strings.Contains(text, "Confirmed") {

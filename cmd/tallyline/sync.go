@@ -86,7 +86,7 @@ func syncCommand() *cobra.Command {
 func syncResultOf(cmd *cobra.Command, own member.Account, r client.Exchanged, standing []member.Instalment, failed bool) syncResult {
 	bills, standing := untold(cmd, own, r.Bills, standing)
 	lag, _ := own.Lag() // the sync met the same error
-	lag.Behind = failed || lag.History != nil
+	lag.Behind = lag.Behind || failed
 	result := syncResult{
 		status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Next: r.Next, unreleased: r.Synced.Unreleased, Bills: bills, Standing: standing, Lag: lag,
 		Balance: r.Synced.Balance, Paid: spelt(r.Settled.Paid), Refused: spelt(r.Settled.Refused), HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),

@@ -58,6 +58,20 @@ func TestSyncWaitOutlastsItsTimeoutAndReportsWhatEveryVisitLearnt(t *testing.T) 
 	})
 }
 
+func TestASyncThatLeavesOutTheNewsSaysThatItIsBehind(t *testing.T) {
+	c := ledgertest.New(t)
+	nodes := client.New(c.Roster(), clienttest.Nodes{Committee: c}, client.Options{})
+	id := device.Identity{Key: ledgertest.NewKey()}
+	id.Account, id.Device = c.Open(100_00, id.Key)
+	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Roster(), Now: c.Now}, id))
+	cmd := syncCommand()
+	require.NoError(t, cmd.Flags().Set("device", t.TempDir()))
+	for _, lines := range []int{client.NewestLines, 0, client.NewestLines} { // a crowd leaves it none
+		r := fixture.Must(nodes.Exchange(t.Context(), d, client.Plan{Lines: lines}))
+		require.Equal(t, lines == 0, syncResultOf(cmd, member.Account{Device: d}, r, nil, false).Behind)
+	}
+}
+
 func TestALostDevicesSyncGivesItsReasonOnce(t *testing.T) {
 	c := ledgertest.New(t)
 	nodes := client.New(c.Roster(), clienttest.Nodes{Committee: c}, client.Options{})

@@ -29,14 +29,17 @@ func PurposeIn(line *protocol.Line) (p Purpose) {
 func (t *Table) PurposeOf(line *protocol.Line) Purpose {
 	p, payee, ref := PurposeIn(line), line.To, line.Ref
 	if line.Kind != protocol.MovedBySpend {
-		return p
-	}
-	if line.Refund != (protocol.SpendID{}) {
+		sale := t.saleBehind(line)
+		if sale == nil {
+			return p
+		}
+		payee, ref = t.Account, sale.Ref
+	} else if line.Refund != (protocol.SpendID{}) {
 		if payee, ref = line.From, ""; payee == t.Account {
 			ref = string(t.store.Get(refundedKey(line.Refund, line.To)))
 		}
 		for s := range t.under(spendKey(byNumber, line.Refund)...) {
-			if s.Kind == protocol.MovedBySpend && s.Has(Listed) && s.From == line.To && s.To == line.From {
+			if s, _ = t.paid(s); s.Kind == protocol.MovedBySpend && s.Has(Listed) && s.From == line.To && s.To == line.From {
 				ref = s.Ref
 			}
 		}
@@ -46,6 +49,9 @@ func (t *Table) PurposeOf(line *protocol.Line) Purpose {
 	}
 	if ref = FirstRef(ref); payee == t.Account {
 		if b := t.lastSaid(ref); b != nil {
+			if line.Kind != protocol.MovedBySpend && b.ID != b.Ref && b.Note != "" { // with the bill named, it needs no sale's number
+				p.Note = ""
+			}
 			if p.Note = cmp.Or(p.Note, b.Note); b.ID != b.Ref {
 				p.Bill = b.ID
 			}
@@ -54,4 +60,19 @@ func (t *Table) PurposeOf(line *protocol.Line) Purpose {
 	}
 	p.Note = cmp.Or(p.Note, t.noteOf(payee, ref))
 	return p
+}
+
+// saleBehind returns the sale that a line makes good or recoups, if the device keeps its receipt, or else nil.
+func (t *Table) saleBehind(line *protocol.Line) *Sale {
+	if line.Kind != protocol.MovedByMakingGood && line.Kind != protocol.MovedByRecouping {
+		return nil
+	}
+	for row := range t.under(keyOf(byNumber, 0, line.Height)...) {
+		if row.Kind == line.Kind && row.Ref == line.Ref && row.From == line.From && row.To == line.To {
+			if sale := t.claimedBy(row); sale != row {
+				return sale
+			}
+		}
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -130,6 +131,26 @@ func TestUndoingAMoveGivesNoMoneyAwayAndNoOlderOrderUndoesIt(t *testing.T) {
 	equal(t, w.apply(reinstate).Code, p.Superseded)
 	equal(t, fmt.Sprint(w.view(ada).Closed, w.view(ada).Balance, w.overview().Funds), "true 0.00 5.00")
 	equal(t, w.order(p.Action{Kind: p.Reinstate, Account: ada}).Code, p.OK)
+}
+
+func TestUndoingAMoveDoesNotRepayAWriteOffFromBeforeVersionFive(t *testing.T) {
+	if knownbug.Shown(t, 4366, "the leaver keeps 1.20") {
+		return
+	}
+	underVersion(t, 4)
+	w := newWorld(t)
+	donor := w.open(500, 1).phones[0]
+	donor.sync(500)
+	donor.pay(&household{}, 500)
+	donor.sync(0)
+	ada := w.order(partsOf(1, p.Opening{Name: "Ada", Limit: 200, Balance: -120}, p.Opening{Name: "Ben", Balance: 120})[0]).Account
+	w.order(p.Action{Kind: p.CloseAccount, Account: ada})
+	equal(t, w.order(p.Action{Kind: p.WriteOff, Account: ada, Amount: 120}).Code, p.OK)
+	w.order(w.amendment(func(m *p.Committee) { m.Rules = 5 }))
+	equal(t, w.order(p.Action{Kind: p.UndoMove}).Code, p.OK)
+	if has := w.view(ada).Balance; has != 0 {
+		t.Errorf("the leaver keeps %s", has)
+	}
 }
 
 func TestNoOrderTakesAnOldNumberFromBooksThatArePartlyIn(t *testing.T) {

@@ -10,6 +10,6 @@ Found by: [the review of what businesses use](../review-of-business.md).
 
 **Fix.** Each device lists its orders in its memo on the ledger, and the account's other devices offer them for review once it is lost. [The journal](../standing-orders.md#when-the-device-is-lost) has the design.
 
-**What no design can fix.** An order can be added with no signal, and the device lost before it tells anybody. A device can also save a day's payment and lose signal before it hands that over. Its successor cannot tell that from a day that was never paid, and the ledger refuses no saved spend.
+**What no design can fix.** An order can be added with no signal, and the device lost before it tells anybody. A device can also save a day's payment and lose signal before it hands that over. Its successor cannot tell that from a day that was never paid, and the ledger refuses no saved spend. [Bug 4358](4358-a-day-is-paid-twice-after-a-takeover.md) says what could still be tried.
 
 **Tests.** The stories in `member/testdata/inherit.txt`, the tests in `member/inherit_test.go`, `TestALostDevicesStandingOrderIsOfferedHoweverItsSuccessorJoined` and `TestLong_AWalletOffersALostDevicesStandingOrderAndPaysItOnceItIsReviewed`.

@@ -10,6 +10,6 @@ Found by: a review, with a transcript. No release had it.
 
 **Fix.** Each item of the list allows for the payments of all the device's orders.
 
-**What is left.** It can still happen if the device is lost between paying one of them and writing its list, which it does in the same sync. Nothing in a payment says which order made it.
+**What is left.** It can still happen if the device is lost between paying one of them and writing its list, which it does in the same sync. Nothing in a payment says which order made it. That is [bug 4357](4357-one-payment-for-two-like-orders.md).
 
 **Test.** "The payment of one order is not taken for that of its twin, which could not be paid", in `member/testdata/inherit.txt`.

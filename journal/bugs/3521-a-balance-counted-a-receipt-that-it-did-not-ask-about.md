@@ -11,6 +11,6 @@ The same happened if one round left a receipt open, its payer synced before the 
 
 **Fix.** A stretch's balance is not kept. A round also asks about the receipts that earlier rounds left open, and its balance is kept only if it had room to ask about all.
 
-**What remains.** This was only read. The read after a second refill asks about no receipt, and only the last page of a very long list brings the balance. A receipt that others hand in at just that moment is counted twice until the next sync.
+**What remains.** This was only read. The read after a second refill asks about no receipt, and only the last page of a very long list brings the balance. A receipt that others hand in at just that moment is counted twice until the next sync. The case of the last page is [bug 4364](4364-counted-twice-between-two-pages.md).
 
 **Tests.** `TestAVisitThatEndsAmongStretchesCountsNoReceiptThatIsShownAsArriving` and `TestAReceiptThatAnEarlierRoundLeftOpenIsNotCountedTwice`, in `client`.

@@ -12,4 +12,4 @@ Found by: a tester, at e5629717.
 
 **Test.** `TestUndoingAMoveGivesNoMoneyAwayAndNoOlderOrderUndoesIt`.
 
-**Cost.** Two marks for each undone account, kept for ever. The ledger does not remember a write-off, so one that it took under an earlier version is still returned twice if that import is undone.
+**Cost.** Two marks for each undone account, kept for ever. The ledger does not remember a write-off, so one that it took under an earlier version is still returned twice if that import is undone. That is [bug 4366](4366-an-earlier-write-off-is-returned-again.md).

@@ -45,6 +45,15 @@ func TestAStatementComesInPartsThatMakeTheCommandLinesFile(t *testing.T) {
 	fixture.WantCode(t, errOf(stall.Statement(ctx, StatementWish{Format: statement.CSV, Run: "offline"})), protocol.Unavailable)
 }
 
+func TestAProofDoesNotGiveARequestsReferenceAsItsPurpose(t *testing.T) {
+	n, ctx := newTown(t), t.Context()
+	stall, ada := n.member(), n.member()
+	sale := stall.take(ada.pay(stall.ask("4"), 0), nil)
+	ada.sync()
+	proof := fixture.Must(stall.Prove(ctx, Lookup{sale.ID}))
+	require.Empty(t, fixture.Must(ada.CheckProof(ctx, proof)).Ref)
+}
+
 func TestAProofThatNoCodeCanHoldIsStillChecked(t *testing.T) {
 	n, ctx := newTown(t), t.Context()
 	stall, ada, stranger := n.member(), n.member(), n.member()

@@ -68,6 +68,7 @@ func TestASearchFindsAPaymentByItsWholeNumber(t *testing.T) {
 	found := find(m.stall, member.Search{Text: first})
 	require.Len(t, found, 1, "and not its tenth payment")
 	require.Equal(t, first, found[0].ID)
+	require.Equal(t, found, find(m.stall, member.Search{Text: "#" + first}), "as an export writes it")
 }
 
 func TestASearchGoesOnBeyondWhatTheDeviceKeepsAndTheRestSaysWhatItLacks(t *testing.T) {

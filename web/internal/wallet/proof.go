@@ -5,6 +5,7 @@ import (
 
 	"ferrowmere.coop/tallyline/app/qr"
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -30,6 +31,9 @@ func (w *Wallet) Prove(ctx context.Context, l Lookup) (p Proof, err error) {
 }
 
 // CheckProof verifies anybody's proof, with the handovers that the device knows. It needs no network, and no account.
+// It gives only the payer's own words as the Ref.
 func (w *Wallet) CheckProof(_ context.Context, p Proof) (protocol.Proven, error) {
-	return w.device.Roster().CheckProof(p.Text)
+	proven, err := w.device.Roster().CheckProof(p.Text)
+	proven.Ref = sales.PurposeIn(&proven.Line).Note
+	return proven, err
 }

@@ -265,7 +265,7 @@ export default {
     matches: (account, name) => `The name matches: account ${account} is under “${name}”.`,
     /** @param {string} name */
     differs: (name) => `The name does not match: this account is not under “${name}”. Check the number and their full name before you pay.`,
-    notChecked: "The name was not checked.",
+    notChecked: "The name that you typed was not checked.",
     needsSignal: "That needs signal, so read the number again before you pay.",
     tooMany: "Your account has checked many names today, so read the number again before you pay.",
   },
@@ -371,6 +371,7 @@ export default {
   payment: {
     paid: "Payment made",
     received: "Payment received",
+    failed: "Payment failed",
     reopen: "Open again, and see my history",
     showReceipt: "You have paid. Let them scan this receipt",
     another: "New payment",

@@ -265,7 +265,7 @@ export default {
     matches: (account, name) => `El nombre coincide: la cuenta ${account} está a nombre de «${name}».`,
     /** @param {string} name */
     differs: (name) => `El nombre no coincide: esta cuenta no está a nombre de «${name}». Revisa el número y su nombre completo antes de pagar.`,
-    notChecked: "No se ha comprobado el nombre.",
+    notChecked: "No se ha comprobado el nombre que has escrito.",
     needsSignal: "Para eso hace falta señal, así que revisa el número antes de pagar.",
     tooMany: "Tu cuenta ya ha comprobado muchos nombres hoy, así que revisa el número antes de pagar.",
   },
@@ -371,6 +371,7 @@ export default {
   payment: {
     paid: "Pago hecho",
     received: "Pago recibido",
+    failed: "Pago fallido",
     reopen: "Volver a abrir y ver mi historial",
     showReceipt: "Ya has pagado. Deja que escaneen este recibo",
     another: "Otro pago",

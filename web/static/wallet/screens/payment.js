@@ -68,7 +68,7 @@ function details(first, signal) {
   // Drawing it again restarts the receipt's code, which somebody may be scanning.
   const watch = () => [latest.status, latest.reason, latest.waits, latest.owed || 0, latest.claim, paymentTitle(latest), id === justPaid?.id || latest.receipt];
   return {
-    title: p.incoming ? t.payment.received : t.payment.paid,
+    title: p.status === "refused" && p.reason !== "made_good" ? t.payment.failed : p.incoming ? t.payment.received : t.payment.paid,
     back: lastList,
     watch,
     body: [
