@@ -1,6 +1,6 @@
 Status: open
 
-Found by: a review of the fixes for busy devices.
+Found by: reading, during the fixes for busy devices.
 
 # 4365: A paid bill that leaves the window before a sync lists it is never listed
 

@@ -1,6 +1,6 @@
 Status: open
 
-Found by: a review of the fix for [4137](4137-undoing-an-import.md).
+Found by: reading, during the fix for [4137](4137-undoing-an-import.md).
 
 # 4366: Undoing an import repays a write-off from before version 5
 
