@@ -21,6 +21,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [One rule for grants](one-rule-for-grants.md) | A grant is one function of the newest answer, and advice is given back only at the next offer. |
 | [The check before paying fails closed](failing-closed.md) | How a device tells no signal from no answer, and what that costs at a counter. |
 | [That the table lacks a row is no evidence](dropped-rows.md) | Why a busy device's answers no longer depend on what it has dropped. |
+| [A request carries a check](a-check-on-requests.md) | How a damaged request is told from another one, without breaking earlier releases. |
 | [Secrets and office](secrets-and-office.md) | Every secret that a steward or clerk can see, and why a new one is drawn just when somebody has left. |
 | [Asking the ledger about orders](asking-the-ledger-about-orders.md) | A read-only query in place of the programs' copies of the rules, and what "refused" means for a list in parts. |
 | [The first sizing](first-grant-sizing.md) | Grants followed demand, and the rest was split evenly. That rule has been replaced. |
