@@ -163,10 +163,13 @@ type Noticed struct {
 func (a Account) Arrived(r Request) (*Noticed, error) { return device.FromTable(a.Device, r.arrivedIn) }
 
 func (r Request) arrivedIn(t *sales.Table) *Noticed {
-	sum, n := t.Collect(r.Reference, 0), &Noticed{}
+	sum, n := t.Collect(r.Reference, 0), &Noticed{Taken: []string{}}
 	for _, p := range sum.Payments {
 		if p.Status == sales.Confirmed && !slices.Contains(r.Earlier, p.ID) {
 			n.Payments, n.Amount = append(n.Payments, p), n.Amount+p.Amount
+			if t.HasReceipt(r.Reference, p.ID) {
+				n.Taken = append(n.Taken, p.ID)
+			}
 		}
 	}
 	if n.Amount < max(1, r.Amount) || sum.Paid < r.Whole { // the rest does not end a sale whose earlier parts are in doubt

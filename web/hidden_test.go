@@ -61,3 +61,26 @@ func TestLong_ASaleThatIsNoticedCountsAsToldOnlyOnceItWasInView(t *testing.T) {
 		require.Contains(t, stall.Text(), want)
 	}
 }
+
+func TestLong_ASaleThatWasNoticedOutOfViewWarnsOnceAnotherTabHasItsReceipt(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.openIn("en", "getPaid")
+	stall.Type(stall.word("amount"), "20")
+	stall.Eval(`() => void (navigator.clipboard.writeText = async (text) => (window.copied = text))`)
+	stall.Press(stall.word("till.show"), stall.word("code.copy"))
+	stall.See(stall.word("code.copied"))
+	stall.setHidden(true)
+	receipt := fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`))))).Receipt
+	c.Sync(tom)
+	stall.Eval(`async () => { await (await import("/wallet/sync.js")).sync({ read: true }).catch(() => {}) }`)
+	stall.See("This payment is good")
+
+	second := *stall
+	second.reopen()
+	second.openIn("en", "scanReceipt")
+	second.enter(receipt)
+	second.See("count it once")
+	stall.setHidden(false)
+	stall.See("count it once")
+}

@@ -360,6 +360,16 @@ func (t *Table) Count(ref string, untold bool, told func(*Sale) bool) (before bo
 	return before, taken
 }
 
+// HasReceipt reports whether the device has taken the receipt of a part of a bill.
+func (t *Table) HasReceipt(ref, id string) bool {
+	for s := range t.billed(t.Account, FirstRef(ref)) {
+		if s.Has(Shown) && s.ID() == id {
+			return true
+		}
+	}
+	return false
+}
+
 // ToldCounted notes that the seller could read of the parts of a bill that were counted without their receipts.
 func (t *Table) ToldCounted(ref string) {
 	for _, s := range slices.Collect(t.billed(t.Account, FirstRef(ref))) {

@@ -101,7 +101,7 @@ async function noticePayment(request, checks, signal) {
     const again = counted || (await Promise.all(taken.map((id) => tookAsNew(checks, id)))).includes(false);
     if (signal.aborted) return;
     const [{ other, name, time }] = payments;
-    present(kept, { outcome: "good", amount, from: other, name, time, confirmed: true, request, again, bill: request.reference });
+    present(kept, { outcome: "good", amount, from: other, name, time, confirmed: true, request, again, bill: request.reference, unseen: document.hidden && !again && { payments, taken } });
     tell({ request });
     shown = payments.map(({ id }) => id);
   }
@@ -171,6 +171,12 @@ function keepUnderReview(received, signal) {
   follow(() => call("review", received), (now) => now && (tell(now), show(now)), signal);
 }
 
+/** A sale that was noticed out of view is no longer news once another tab has taken its receipt. */
+function warnIfTaken({ unseen, ...sale }, signal) {
+  const takenSince = (id) => !unseen.taken.includes(id) && unseen.payments.some((payment) => payment.id === id);
+  follow(() => call("arrived", sale.request), (now) => now?.taken.some(takenSince) && present(kept, { ...sale, again: true }), signal);
+}
+
 /** The tone, the picture and the heading of a member.Outcome. */
 function lookOf({ outcome, again, parts }) {
   const words = t.receive;
@@ -212,6 +218,7 @@ function kept(received, signal) {
   const asksRest = parts?.due > 0 && received.outcome !== "not_new";
   const [tone, picture, heading] = lookOf(received);
   if (ticket) keepUnderReview(received, signal);
+  else if (received.unseen) warnIfTaken(received, signal);
   return {
     title: t.till.title,
     body: [
