@@ -71,11 +71,30 @@ func Run(ctx context.Context, folder *home.Home, roster *protocol.Roster, listen
 	m.peers = catchup.ForMirror(m.mesh, func(from peer.ID) {
 		lying.Do(func() { log.Warn("a node has sent something false", "key", protocol.PublicKey(from).String()) })
 	})
-	m.kept.Store(within(roster, m.store.Height()))
+	m.kept.Store(m.held(ctx, roster))
 	m.server = catchup.Serve(m.mesh, m.store.Store, m.kept.Load, nil)
 	m.link(catchup.News{Roster: roster})
 	log.Info("following the committee", "key", folder.PublicKey().String(), "listen", m.mesh.Address(), "height", m.store.Height())
 
+	for {
+		if err := m.work(ctx); ctx.Err() != nil {
+			return nil
+		} else if !errors.Is(err, catchup.ErrOffChain) {
+			return err
+		}
+		// The archive and the news disagree. It is the news that is wrong if it has a handover that the committee has given up.
+		rival := m.peers.Rival(ctx, m.news.Load().Roster, 0)
+		if ctx.Err() != nil {
+			return nil
+		} else if rival == nil || rival.Epoch() <= m.kept.Load().Epoch() {
+			return ErrOtherHistory
+		}
+		m.link(catchup.News{Roster: rival})
+	}
+}
+
+// work does all of a mirror's jobs, until one of them fails or ctx ends.
+func (m *mirror) work(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.listen(running) })
 	group.Go(func() error { return m.follow(running) })
@@ -84,10 +103,18 @@ func Run(ctx context.Context, folder *home.Home, roster *protocol.Roster, listen
 		m.store.Scrub(running, m.fetchToMend)
 		return nil
 	})
-	if err := group.Wait(); ctx.Err() == nil {
-		return err
+	return group.Wait()
+}
+
+// held returns a roster up to the first handover whose block the archive lacks, or has another in place of.
+func (m *mirror) held(ctx context.Context, roster *protocol.Roster) *protocol.Roster {
+	roster = within(roster, m.store.Height())
+	for _, handover := range roster.HandoversSince(0) {
+		if hash, err := m.store.HashAt(ctx, roster.Ledger, handover.Outcome.Height); err == nil && hash != handover.Outcome.Hash(roster.Ledger) {
+			return roster.Until(handover.Outcome.Epoch)
+		}
 	}
-	return nil
+	return roster
 }
 
 // within returns a roster without the handovers above a height.
@@ -153,9 +180,7 @@ func (m *mirror) follow(ctx context.Context) error {
 	for grew, pause := time.Now(), time.Duration(0); throttle.Sleep(ctx, pause) == nil; {
 		news, height := *m.news.Load(), m.store.Height()
 		err := m.fetch(ctx, news)
-		if errors.Is(err, catchup.ErrOffChain) {
-			return ErrOtherHistory
-		} else if err != nil && !errors.Is(err, catchup.ErrNoneHas) && !errors.Is(err, disk.ErrDamaged) { // Scrub mends that.
+		if err != nil && !errors.Is(err, catchup.ErrNoneHas) && !errors.Is(err, disk.ErrDamaged) { // Scrub mends that.
 			return err
 		}
 		if pause = fetchEvery; m.store.Height() > height {
