@@ -148,6 +148,8 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 	if n, err := strconv.ParseUint(options.Get("committees"), 10, 32); err == nil {
 		bill.Committees = uint32(n)
 	}
+	// The date is often the last option, and so takes the punctuation of a sentence that the invoice ends.
+	options.Set("at", strings.TrimRightFunc(options.Get("at"), func(r rune) bool { return r < '0' || r > '9' }))
 	if at, err := strconv.ParseUint(options.Get("at"), 10, 40); err == nil {
 		bill.Made = protocol.Time(at) * minute
 	}

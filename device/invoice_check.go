@@ -33,7 +33,9 @@ func withCheck(invoice string) string {
 
 // damaged reports whether an invoice has changed on its way. One from an earlier release has no check, so only its shape can show that.
 func damaged(u *url.URL, options url.Values) bool {
-	if options.Has(checkOption) {
+	if endsInBrokenCard(u) { // A printed code's till and note come after its card, and its check covers neither.
+		return true
+	} else if options.Has(checkOption) {
 		return options.Get(checkOption) != checkOf(options)
 	} else if u.RawQuery != "" && strings.HasPrefix(checkOption, u.RawQuery) {
 		return true
@@ -43,6 +45,10 @@ func damaged(u *url.URL, options url.Values) bool {
 			return true
 		}
 	}
+	return false
+}
+
+func endsInBrokenCard(u *url.URL) bool {
 	if last, isCard := strings.CutPrefix(u.RawQuery[strings.LastIndex(u.RawQuery, "&")+1:], "name="); isCard {
 		card, _ := base64.RawURLEncoding.DecodeString(last)
 		_, err := protocol.DecodeNameCard(card)

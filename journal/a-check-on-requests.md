@@ -15,3 +15,4 @@ The first draft also covered the account's number. That number has check digits 
 The first draft also made the check first, which turned documented refusals such as `bad_amount` into `bad_invoice`.
 
 The check has 24 bits and no secret. It finds accidents, and no forgery. It does not cover a note, or the `till` of a printed code: without those the right account still gets the right amount, and no bill stays open.
+Most cuts of a printed code fall in its name card, and are refused for that ([4462](bugs/4462-a-printed-code-that-was-cut-short-was-paid.md)). Punctuation after the date is no damage ([4463](bugs/4463-a-request-that-ended-a-sentence-was-refused.md)).

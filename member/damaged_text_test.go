@@ -89,3 +89,27 @@ func TestTheRequestForTheRestOfASharedBillIsNotCalledPaid(t *testing.T) {
 	_, err = fixture.Must(phone.Read(w.requests["q"].Text)).Payable(member.Offer{})
 	fixture.WantCode(t, err, device.AlreadyPaid)
 }
+
+func TestAPrintedCodeThatIsCutInItsNameCardIsRefused(t *testing.T) {
+	w := newWorld(t)
+	till := w.shop()
+	fixture.Must(w.client().Exchange(t.Context(), till.Device, client.Plan{Card: true}))
+	phone, code := w.phones["phone"], fixture.Must(till.Request(member.Asking{Amount: 6_00, Note: "Return fare", Standing: true})).Text
+	fixture.Must(phone.Read(code))
+	require.Contains(t, code, "&name=")
+	for at := strings.Index(code, "&name=") + len("&name="); at < strings.Index(code, "&till="); at++ {
+		_, err := phone.Read(code[:at])
+		fixture.WantCode(t, err, device.BadInvoice)
+	}
+}
+
+func TestARequestMayEndASentence(t *testing.T) {
+	w := newWorld(t)
+	request := fixture.Must(w.shop().Request(member.Asking{Amount: 6_00})).Text
+	phone := w.phones["phone"]
+	want := fixture.Must(phone.Read(request))
+	for _, end := range []string{".", ",", ").", ">", "。"} {
+		got := fixture.Must(phone.Read(request + end))
+		require.Equal(t, want.Bill, got.Bill, end)
+	}
+}
