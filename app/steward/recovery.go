@@ -281,10 +281,35 @@ func (a Archives) commonBase(acceptLoss bool) (protocol.Base, error) {
 		return protocol.Base{}, protocol.Errorf(protocol.Unavailable, "the nodes cannot all reach one block; their logs say why. They end at these. %s. "+advice, ends)
 	}
 	base := slices.MinFunc(common, func(b, c protocol.Base) int { return cmp.Compare(b.Height, c.Height) })
-	for _, b := range common {
-		if acceptLoss && b.Height > base.Height && !slices.ContainsFunc(a.reports, func(r report) bool { return !slices.Contains(r.Frozen.BeforeHandovers, b) }) {
-			base = b
+	if acceptLoss {
+		return a.riseToHandover(base, common)
+	}
+	return base, nil
+}
+
+// riseToHandover returns the highest block before a handover that an honest node has checked, or else base. It waits
+// until every node has that block.
+func (a Archives) riseToHandover(base protocol.Base, common []protocol.Base) (protocol.Base, error) {
+	var lacking byReason
+	for _, naming := range a.reports {
+		for _, b := range naming.Frozen.BeforeHandovers {
+			var others byReason
+			named := 0
+			for _, r := range a.reports {
+				if slices.Contains(r.Frozen.BeforeHandovers, b) {
+					named++
+				} else if !slices.Contains(r.Frozen.Bases, b) {
+					others.add(r.node, fmt.Sprintf("has not fetched block %d", b.Height))
+				}
+			}
+			if b.Height > base.Height && named > a.Roster.Committee().F() {
+				base, lacking = b, others
+			}
 		}
+	}
+	if !slices.Contains(common, base) {
+		return protocol.Base{}, protocol.Errorf(protocol.Unavailable, "the nodes are not ready. %s. Keep the nodes that you leave out frozen, running and in reach, and try again. "+
+			"If they are gone, restart the others, which gives up the blocks that only those had", lacking)
 	}
 	return base, nil
 }

@@ -66,7 +66,7 @@ type recovered struct {
 func (r recovered) Text(w io.Writer) {
 	fmt.Fprintf(w, "Epoch %d has begun.\n", r.Epoch)
 	if r.Again {
-		fmt.Fprintln(w, "This order only finished a handover that was under way. If any disk was put back, or `status` does not soon show the nodes ready, freeze them in the new epoch, and sign again.")
+		fmt.Fprintln(w, "This order only finished a handover that was under way. If any disk was put back, or `status` does not soon show the nodes ready, freeze them in the new epoch, and sign again. If this order accepted a loss, give --accept-loss again.")
 	}
 }
 

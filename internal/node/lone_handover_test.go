@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -66,6 +67,8 @@ func TestLong_AnAcceptedLossFinishesAHandoverThatOneArchiveHoldsOnceItsNewNodesA
 	c.carryOut(order)
 	require.Equal(t, order.Action.Plan.Base.Outcome, c.newestRoster().EpochID(1))
 	c.awaitLevel(0, 4, 5, 6)
+	_, err := c.plan(c.ctx, false, nil)
+	require.Equal(t, steward.TooFewArchives, protocol.CodeOf(err), "the loss cannot be forgotten")
 	c.carryOut(c.draft(acceptingLoss))
 	c.awaitEpoch(2, 0, 4, 5, 6)
 	require.True(t, c.newestRoster().LossAcceptedSince(0))

@@ -177,6 +177,11 @@ func (w *world) signRecovery(r *rand.Rand, first bool, earlier []draft) (drafts 
 		cancel()
 	}()
 	action, roster, err := steward.PlanRecovery(ctx, transport{w}, w.judge.roster, terms)
+	lossIsOwed := slices.ContainsFunc(earlier, func(d draft) bool { return len(d.Action.Archives) > 0 && d.Action.Plan.Base.Ends })
+	if protocol.CodeOf(err) == steward.TooFewArchives && lossIsOwed { // That order only finished a handover.
+		terms.AcceptLoss = true
+		action, roster, err = steward.PlanRecovery(ctx, transport{w}, w.judge.roster, terms)
+	}
 	if err != nil {
 		w.log.Info("NO DRAFT", "error", err)
 		w.freezeOutgoing(err, epoch-1)

@@ -238,6 +238,11 @@ func (s *sitting) consider(order *protocol.Order) error {
 	} else {
 		p.endorsed.Handover = *handover
 	}
+	if s.mayBeMadeUp(order) && p.endorsed.Handover.Result.Command == (protocol.ShortHash{}) { // The next recovery must then accept the loss.
+		if err := s.host.Store.UnmarkIntact(); err != nil {
+			return err
+		}
+	}
 	p.endorsed.Endorse(s.roster.EpochID(epoch), s.host.Home.Key)
 	if err := s.savePledge(p); err != nil {
 		return err
@@ -246,12 +251,17 @@ func (s *sitting) consider(order *protocol.Order) error {
 	return nil
 }
 
-// checkHidesNoLoss refuses an order that accepts a loss, if it would only finish a handover which a liar may have made
-// up, to a committee that can work without its honest frozen nodes. Devices would never be told of the loss.
+// mayBeMadeUp reports whether an order that accepts a loss would only finish a handover that liars alone may hold.
+func (s *sitting) mayBeMadeUp(order *protocol.Order) bool {
+	base := order.Action.Plan.Base
+	return len(order.Action.Archives) > 0 && base.Ends && base != s.own && len(s.holdersOf(base)) <= s.roster.Committee().F()
+}
+
+// checkHidesNoLoss refuses such an order if that handover's committee can work without its honest frozen nodes.
+// Devices would never be told of the loss.
 func (s *sitting) checkHidesNoLoss(order *protocol.Order, handover *protocol.Result) error {
-	committee, next, base := s.roster.Committee(), handover.Committee, order.Action.Plan.Base
-	holders := s.holdersOf(base)
-	if len(order.Action.Archives) == 0 || !base.Ends || base == s.own || len(holders) > committee.F() {
+	committee, next := s.roster.Committee(), handover.Committee
+	if !s.mayBeMadeUp(order) {
 		return nil
 	}
 	advice := "leave those nodes out"
@@ -269,7 +279,7 @@ func (s *sitting) checkHidesNoLoss(order *protocol.Order, handover *protocol.Res
 			advice = "freeze its new nodes too, or else " + advice
 		}
 	}
-	return signAgain(fmt.Sprintf("the handover could hide a loss, and too few archives hold it (%s); %s", strings.Join(holders, ", "), advice))
+	return signAgain(fmt.Sprintf("the handover could hide a loss, and too few archives hold it (%s); %s", strings.Join(s.holdersOf(order.Action.Plan.Base), ", "), advice))
 }
 
 // holdersOf names the peers whose archives end at a base.

@@ -54,11 +54,18 @@ const topicFreeze peer.Topic = "frozen/epoch"
 // freezePatience is how long a node has to answer that. The order's sender is waiting.
 const freezePatience = answerPatience - time.Second
 
+// answerFreeze lets a handover that may hide a loss be finished. So a node with no seat no longer vouches for its
+// archive, and the next recovery must accept that loss.
 func (r *Recovery) answerFreeze(context.Context, peer.ID, []byte) ([]byte, error) {
-	if epoch := r.frozenIn.Load(); epoch != nil {
-		return binary.BigEndian.AppendUint32(nil, *epoch), nil
+	epoch := r.frozenIn.Load()
+	if epoch == nil {
+		return nil, errors.New("it is not frozen")
+	} else if r.host.Roster().Committee().Index(r.host.Home.PublicKey()) < 0 {
+		if err := r.host.Store.UnmarkIntact(); err != nil {
+			return nil, err
+		}
 	}
-	return nil, errors.New("it is not frozen")
+	return binary.BigEndian.AppendUint32(nil, *epoch), nil
 }
 
 // countFrozen counts the nodes that say that they will confirm nothing until this epoch, or a later one, has been recovered.
