@@ -130,6 +130,13 @@ type question struct {
 	Dispatch // of one offer, it has only the numbers
 	carried  bool
 	fetch    protocol.Amount
+	raises   bool // the ledger surely had less than the fetch set aside, so it can meet that only from free credit
+}
+
+// isBeyondEscrow reports whether a request fetches more than the ledger can have set aside, once it has taken the release that
+// goes with it. The device cannot tell while an earlier request is neither answered nor given up.
+func (s *state) isBeyondEscrow(r protocol.Request) bool {
+	return r.Number == max(s.grounds.Answer.Request, s.Released)+1 && r.Fetch > s.Grant.left(s.log.end)
 }
 
 // take takes in what an answer of any age says of the grant. The log has the answer's tip, or has dropped it.
@@ -181,7 +188,7 @@ func adviceIn(f *protocol.Confirmation, q question, rules int) (keep protocol.Am
 		return s.Keep, why, true
 	case q.fetch > s.Allowance: // A payment that cannot be made moves no credit.
 		return 0, why, false
-	case q.fetch == s.Allowance, q.fetch > 0 && verdict == protocol.OK && rules >= 5: // A fetch keeps what it wins, if that is surely within the limit.
+	case q.fetch > 0 && verdict == protocol.OK && (q.raises || rules >= 5): // A fetch keeps what it wins, if that is surely within the limit.
 		return unlimited, why, true
 	}
 	return s.Keep, why, rules >= 5 || !q.Outdated(s)
