@@ -49,6 +49,8 @@ type advice struct {
 	At      place
 	Through uint64
 	Keep    ceiling
+	// Crossed is the last request of the parcels that were packed before the advice came, if they can renew what it cuts.
+	Crossed uint64
 }
 
 // ceiling returns the ceiling of the grant, for a log whose spends add up to used.
@@ -113,6 +115,15 @@ func (s *state) followAdvice() {
 	}
 }
 
+// overtakeParcels has a new parcel give back what earlier ones will have renewed by the time that it arrives. A release that
+// is only about the answered requests would do nothing then. Other offers need not, since their answers come at once.
+func (s *state) overtakeParcels() {
+	a := s.grounds.Advice
+	if s.Life == inUse && s.Released < a.Crossed && s.grounds.Answer.Granted <= a.Through && s.unreleased() > 0 {
+		s.giveBack(s.LastRequest, s.ceiling())
+	}
+}
+
 // advise takes in advice, unless the device has newer, and tells the member what that costs.
 func (s *state) advise(a advice, why protocol.Code) {
 	before := s.ceiling()
@@ -154,10 +165,14 @@ func (d *Device) take(f *protocol.Confirmation, q question) {
 	}
 	d.date(f, q)
 	if keep, why, given := adviceIn(f, q, d.roster.Until(f.Outcome.Epoch).Committee().Rules); given && s.Tip >= d.log.base.Seq {
+		a := advice{At: placeOf(f), Through: s.Granted, Keep: keep}
 		if keep != noGrant && keep != unlimited {
-			keep += d.log.at(s.Tip).Used
+			a.Keep += d.log.at(s.Tip).Used
+			if renewed := s.Granted == s.Request; renewed && d.Released < s.Granted && s.Granted < d.parcel {
+				a.Crossed = d.parcel
+			}
 		}
-		d.advise(advice{placeOf(f), s.Granted, keep}, why)
+		d.advise(a, why)
 	} else {
 		d.decide()
 	}
@@ -216,7 +231,7 @@ func (d *Device) Obey(b Bound) error {
 			return nil
 		}
 		afterAnswers := place{Epoch: b.Epoch, Height: b.Height, Request: math.MaxUint64}
-		a := advice{afterAnswers, cmp.Or(b.Through, d.grounds.Answer.Granted), unlimited}
+		a := advice{At: afterAnswers, Through: cmp.Or(b.Through, d.grounds.Answer.Granted), Keep: unlimited}
 		if b.Most < protocol.MaxAmount { // A parcel that is still away may have won the grant that was read.
 			a.Through, a.Keep = cmp.Or(b.Through, d.LastRequest), d.log.at(b.Tip).Used+b.Most
 		}

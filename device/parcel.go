@@ -47,6 +47,7 @@ func (d *Device) OfferAll(room, asks int, need protocol.Amount) (offers []Offer,
 		if err := d.enrolled(); err != nil {
 			return err
 		}
+		d.overtakeParcels()
 		end := func(after uint64) uint64 { return min(d.log.end.Seq, after+protocol.MaxSegmentEntries) }
 		after, before, carried := d.Confirmed, d.LastRequest, protocol.Request{Carried: d.roster.Committee().Rules >= 5}
 		offers, sent = nil, Dispatch{At: d.Clock.Wall, Up: d.Clock.Up, LedgerTime: d.ledgerTime()}
