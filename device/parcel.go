@@ -61,7 +61,7 @@ func (d *Device) OfferAll(room, asks int, need protocol.Amount) (offers []Offer,
 		for i := range asks {
 			// The ledger may not renew an expired grant until it is given back, and the device cannot wait to be told.
 			// If the first request does renew it, the release is about an earlier grant, and does nothing.
-			if i == 1 && d.expired() && d.Life == inUse {
+			if i == 1 && d.surelyExpired() && d.Life == inUse {
 				d.giveBack(d.Grant.Request, d.log.end.Used)
 			}
 			offers = append(offers, d.askAfter(carried, min(need, protocol.MaxAmount), after, end(after)))

@@ -152,6 +152,11 @@ func (g *grant) left(p position) protocol.Amount {
 
 func (s *state) expired() bool { return s.Grant.Request != 0 && s.timeLeft() <= 0 }
 
+// surelyExpired does not go by the wall clock, which may yet be put right.
+func (s *state) surelyExpired() bool {
+	return s.expired() && (s.Grant.Ended || s.Grant.Watch.Sure >= s.lifetime())
+}
+
 func (s *state) remaining() protocol.Amount {
 	if s.expired() || s.Life != inUse {
 		return 0

@@ -12,4 +12,4 @@ Found by: a tester, at e5629717, and the model that reviewed that commit.
 
 **Test.** `TestOneDeliveryDoesWhatOneSyncDoesOrSaysWhatIsLeft`, in `client`, and `TestLong_AReplySaysThatItsDeviceIsLostAndWhatIsLeftToDo`, in `web`.
 
-**Cost.** If a wrong clock makes a grant seem expired, and the member packs a parcel, putting the clock right no longer revives that grant. The reply or a sync does.
+**Cost.** At first, a parcel that was packed by a wrong clock ended a live grant. That is [bug 4403](4403-a-parcel-packed-by-a-wrong-clock-ends-a-grant.md).
