@@ -189,7 +189,7 @@ func (s *state) timeLeft() protocol.Period {
 // timeGrant starts the stopwatch of a new grant, from when it was asked for. It also returns the grant's WonBy.
 func (d *Device) timeGrant(asked question, f *protocol.Confirmation) (stopwatch, protocol.Time) {
 	lifetime := f.Result.Standing.Lifetime
-	won := f.Result.Standing.Expires.Add(-lifetime)
+	won := f.WonBy()
 	w, wonBy := stopwatch{Wall: asked.At, Time: won}, max(won, d.Clock.Wall)
 	if asked.carried { // The days that it spent on the way must not be taken for a sign that the clock is slow.
 		w.Time, wonBy = min(won, max(asked.LedgerTime, won.Add(-d.since(asked.At, asked.Up)))), max(won, asked.At)
@@ -206,7 +206,7 @@ func (d *Device) timeGrant(asked question, f *protocol.Confirmation) (stopwatch,
 
 // redate corrects a grant's date from a later answer, because the first answer's block may have had a stale time.
 func (w *stopwatch) redate(f *protocol.Confirmation) {
-	w.Time = max(w.Time, min(f.Result.Standing.Expires.Add(-f.Result.Standing.Lifetime), f.Outcome.Time.Add(-w.shows())))
+	w.Time = max(w.Time, min(f.WonBy(), f.Outcome.Time.Add(-w.shows())))
 }
 
 // disputed reports whether the wall clock and the ledger disagree about the event's date.

@@ -261,7 +261,7 @@ func (d *Device) date(f *protocol.Confirmation, q question) {
 		g.Watch, g.Lifetime, g.Ended = stopwatch{Wall: d.Clock.Wall, Time: d.Clock.Wall}, s.Lifetime, true
 	case s.Granted == d.grounds.Dated:
 		g.Watch.redate(f)
-		g.WonBy = max(g.WonBy, s.Expires.Add(-s.Lifetime))
+		g.WonBy = max(g.WonBy, f.WonBy())
 	}
 	g.Ended = g.Ended || s.Granted >= d.grounds.Dated && s.Lifetime >= g.Lifetime && f.Outcome.Time >= s.Expires
 }

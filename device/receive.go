@@ -54,7 +54,7 @@ func (d *Device) check(receipt *protocol.Receipt) (c sales.Checked, _ error) {
 		d.hear(o.Time)
 	}
 	grant, stall := receipt.Grant.Result.Standing, d.ownStall()
-	age := grant.Lifetime - protocol.Period(grant.Expires-d.ledgerTime())
+	age := protocol.Period(d.ledgerTime() - receipt.Grant.WonBy())
 	c.Found.Add(sales.GrantOver, err == nil && d.ledgerTime() >= expires)
 	c.Found.Add(sales.TillCopied, d.Life&copied != 0)
 	c.Found.Add(sales.TillDropped, d.Life&dropped != 0)

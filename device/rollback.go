@@ -101,7 +101,7 @@ func (d *Device) keepWhatIsLeft(f *protocol.Confirmation) {
 	d.Grant, d.grounds.Answer, d.grounds.Stated, d.grounds.Dated = grant{}, place{}, 0, 0
 	isOwn := s.Tip <= d.log.end.Seq && (s.Tip == 0 || protocol.ShortHead(d.log.at(s.Tip).Head) == s.TipHead) && s.Granted <= held.Request
 	if isOwn && d.Life == inUse && f.Outcome.Epoch <= d.roster.Epoch() && s.Granted != 0 {
-		won := s.Expires.Add(-s.Lifetime)
+		won := f.WonBy()
 		age := max(held.Watch.shows(), protocol.Period(max(d.ledgerTime(), f.Outcome.Time)-won))
 		w := stopwatch{Sure: age, Exact: held.Watch.Exact, Elapsed: age, Wall: d.Clock.Wall.Add(-age), Time: won}
 		d.Grant, d.grounds.Dated = grant{Watch: w, WonBy: won, Lifetime: s.Lifetime}, s.Granted

@@ -73,7 +73,11 @@ func (r *Reply) Asks(roster *Roster, packedIn uint32, i int) bool {
 // again and again, and could tell from a growing reply that the account was being paid. So it gets only news that fits its Room.
 func (r *Reply) MayOmitNews() bool {
 	s := r.Sync.Result.Standing
-	return s == nil || s.Request > r.Ticket.Request || r.Time > s.Expires.Add(PeriodOf(time.Hour)-s.Lifetime)
+	if s == nil || s.Request > r.Ticket.Request || r.Time > r.Sync.WonBy().Add(PeriodOf(time.Hour)) {
+		return true
+	}
+	// A grant that has kept an earlier one's expiry does not show its age, but a repeat of its request is stale after that hour.
+	return r.Sync.WonBy() < s.Expires.Add(-s.Lifetime) && r.Sync.Result.Code == StaleRequest
 }
 
 func replyCipher(secret Hash) cipher.AEAD {

@@ -53,7 +53,7 @@ type Standing struct {
 	// The device counts the lifetime from when it made that request.
 	Granted uint64
 	// Expires is for payees. The ledger itself keeps the grant a little longer
-	// when the block's time was stale.
+	// when the block's time was stale. From version 5, it is no earlier than that of any grant that this one has renewed.
 	Expires Time
 	// Lifetime is that of the epoch in which the grant was won, which may be an earlier one than the confirmation's.
 	Lifetime Period
@@ -162,4 +162,10 @@ func (r *Result) walkVerdict(c *codec.Codec) {
 	default:
 		r.Code, r.laterVerdict = NewerVersion, n
 	}
+}
+
+// WonBy returns the ledger's date for the grant of a standing. If the grant has kept an earlier one's expiry, it can only give a later time.
+func (f *Confirmation) WonBy() Time {
+	s := f.Result.Standing
+	return min(s.Expires.Add(-s.Lifetime), f.Outcome.Time)
 }

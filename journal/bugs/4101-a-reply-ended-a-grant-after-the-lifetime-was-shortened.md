@@ -12,4 +12,4 @@ Found by: a tester, at e5629717.
 
 **Test.** `TestAGrantFollowsFromTheNewestAnswerHoweverAnswersArrive`, in `client`.
 
-**Cost.** For the rest of the longer life, a till doubts the device's receipts with `receipt_expired`, since their proof has the shorter one. They still settle.
+**Cost.** Before version 5 of the rules, [a till doubts](4402-tills-doubt-receipts-after-the-lifetime-is-shortened.md) the receipts of the rest of the longer life, since their proof has the shorter one. They still settle.
