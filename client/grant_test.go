@@ -31,8 +31,10 @@ func playGrants(t *testing.T, from, to uint64) {
 				l.step()
 				if l.check(); step%20 == 19 {
 					l.checkEveryOrder()
+					l.checkWrongClock()
 				}
 			}
+			l.checkCreditIsFreed()
 		})
 	}
 }
@@ -64,6 +66,7 @@ type grantLife struct {
 	asked                 map[uint64]time.Time // by each request
 	undated               map[uint64]bool      // requests that went with signal, whose dates the phone may forget
 	lastRequest           uint64
+	lastPacked            uint64
 
 	parcels [][]byte
 	away    []word // answers that the phone may yet be given, or given again
@@ -74,6 +77,7 @@ type grantLife struct {
 	latest         time.Time
 	released       uint64 // the phone has had reason to give back some of the grants up to this request
 	binding        uint64 // and will have, at its next offer
+	crossed        bool   // a parcel that was already away can renew those, so the next parcel's release is about it too
 }
 
 func newGrantLife(t *testing.T, seed uint64) *grantLife {
@@ -116,6 +120,10 @@ func (l *grantLife) step() {
 		l.withSignal(true, func() { phone.reconnect(PlanSync(phone.Device, Urgent)) })
 	case turn < 7:
 		amount := phone.stands().Remaining + 1 + protocol.Amount(l.rng.IntN(300))
+		self := n.Account(phone.account()).Devices[0]
+		if escrow := l.used[self.Tip] + self.Escrow - l.spent(); escrow > phone.stands().Remaining && amount%4 > 0 {
+			amount = escrow // The ledger meets that by a mere renewal.
+		}
 		l.withSignal(false, func() { fixture.Must(n.client().Fetch(n.soon(), phone.Device, amount)) })
 	case turn < 8:
 		l.signs(phone.tryInVain)
@@ -125,7 +133,11 @@ func (l *grantLife) step() {
 		if phone.stands().Expired {
 			l.released = max(l.released, l.newest.granted)
 		}
+		if l.crossed && l.binding != 0 {
+			l.released, l.crossed = max(l.released, l.lastRequest), false
+		}
 		l.signs(func() { l.parcels = append(l.parcels, phone.pack()) })
+		l.lastPacked = l.lastRequest
 	case turn < 16 && len(l.parcels) > 0:
 		reply := n.carry(pickRecent(l.rng, l.parcels))[0]
 		w := l.books(true)
@@ -256,7 +268,7 @@ func (l *grantLife) hear(w word) {
 			l.advice = w
 		}
 		if l.binding = 0; w.allowed < w.escrow || w.capped || w.held {
-			l.binding = w.granted
+			l.binding, l.crossed = w.granted, w.granted < l.lastPacked && !w.held
 		}
 	}
 	end := l.asked[w.granted].Add(w.lifetime)
@@ -281,6 +293,9 @@ func (l *grantLife) check() {
 		require.LessOrEqual(l.t, reach, l.newest.escrow, "it can pay more than its newest answer states")
 		require.False(l.t, status.Expires.After(l.latest.Add(slack)), "its grant counts from after it was asked for")
 		require.False(l.t, status.Expires.After(self.Expires.Std().Add(time.Second)), "its grant outlasts the ledger's")
+		if shown := fixture.Must(protocol.DecodeConfirmation(l.phone.Standing())).Result.Standing; l.rules >= 5 {
+			require.False(l.t, status.Expires.After(shown.Expires.Std().Add(slack)), "its grant outlasts what its receipts show")
+		}
 		if l.advice.granted == l.newest.granted {
 			require.LessOrEqual(l.t, reach, l.advice.allowed, "it can pay more than the orders that it has been told of allow")
 		}
@@ -310,4 +325,35 @@ func (l *grantLife) checkEveryOrder() {
 			require.WithinDuration(l.t, first.Expires, status.Expires, time.Minute, "the order of its answers changes when its grant ends")
 		}
 	}
+}
+
+// checkWrongClock has copies of the phone restart with a clock that is far ahead, and then put it right. One packs a parcel meanwhile.
+func (l *grantLife) checkWrongClock() {
+	var left [2]protocol.Amount
+	for i := range left {
+		ahead := l.phone.withConfig(func(c *device.Config) {
+			c.Now, c.Uptime = func() time.Time { return l.n.Now().Add(30 * aDay) }, func() device.Uptime { return device.Uptime{} }
+		})
+		if ahead.stands(); i == 1 {
+			ahead.pack()
+		}
+		left[i] = ahead.withConfig(func(c *device.Config) { c.Now = l.n.Now }).stands().Remaining
+	}
+	require.Equal(l.t, left[0], left[1], "a parcel that is packed by a wrong clock costs it its grant")
+}
+
+// checkCreditIsFreed has the phone carry less, and pack each parcel before it opens the reply to the last.
+func (l *grantLife) checkCreditIsFreed() {
+	require.NoError(l.t, l.phone.SetWant(10))
+	away := l.phone.pack()
+	for range 2 * 3 { // An order may cut it first. Each cut takes the reply that brings it, the one in between, and the release's.
+		reply := l.n.carry(away)[0]
+		if away = l.phone.pack(); l.rng.IntN(2) == 0 {
+			l.phone.tryInVain()
+		}
+		if l.phone.open(reply); l.rng.IntN(2) == 0 {
+			l.phone.tryInVain()
+		}
+	}
+	require.Zero(l.t, l.phone.stands().Unreleased, "what it has given back is never freed")
 }

@@ -33,9 +33,19 @@ func TestOneDeliveryDoesWhatOneSyncDoesOrSaysWhatIsLeft(t *testing.T) {
 			{Kind: protocol.SetLimit, Amount: 2000}, {Kind: protocol.SetLimit, Amount: 300}, {Kind: protocol.CapDevice, Amount: 300},
 			{Kind: protocol.Suspend}, {Kind: protocol.CloseAccount}, {Kind: protocol.ReportLost},
 		} {
-			for _, wait := range []time.Duration{2 * aDay, 15 * aDay} {
+			for _, c := range []struct {
+				wait  time.Duration
+				timed bool // by an uptime, without which the device cannot be sure that its grant has expired
+			}{{2 * aDay, true}, {2 * aDay, false}, {15 * aDay, true}, {15 * aDay, false}} {
+				wait := c.wait
 				prepare := func() member {
 					m := newNetwork().villager(1000)
+					if n := m.n; c.timed {
+						m = m.withConfig(func(c *device.Config) {
+							c.Uptime = func() device.Uptime { return device.Uptime{Boot: 1, Since: protocol.Period(n.Now().UnixMilli())} }
+						})
+						m.sync()
+					}
 					m.pay(m.n.villager(0), 100)
 					if order.Account = m.account(); order.Kind == protocol.CapDevice || order.Kind == protocol.ReportLost {
 						order.Device = m.Identity().Device
@@ -46,9 +56,11 @@ func TestOneDeliveryDoesWhatOneSyncDoesOrSaysWhatIsLeft(t *testing.T) {
 				}
 				synced, carried, name := prepare(), prepare(), fmt.Sprint(order.Kind, " to ", order.Amount, " after ", wait)
 				want, x := synced.reconnect(PlanSync(synced.Device, Urgent)).Synced, carried.trip()
-				require.Equal(t, want.Remaining, x.Synced.Remaining, name)
+				if expired := wait > ledgertest.Lifetime; c.timed || !expired || x.Next == Done {
+					require.Equal(t, want.Remaining, x.Synced.Remaining, name)
+				}
 				if x.Next != Done {
-					require.Less(t, wait, ledgertest.Lifetime, "%s: an expired grant needs no second trip", name)
+					require.False(t, c.timed && wait > ledgertest.Lifetime, "%s: a grant that has surely expired needs no second trip", name)
 					x = carried.trip()
 					require.Equal(t, []any{Done, want.Remaining}, []any{x.Next, x.Synced.Remaining}, name)
 				}
@@ -123,4 +135,36 @@ func TestALongReceiptGetsThroughInSeveralParcels(t *testing.T) {
 		x = stall.trip()
 	}
 	require.EqualValues(t, 107, x.Synced.Remaining)
+}
+
+func TestTillsCallReceiptsGoodUntilAGrantEnds(t *testing.T) {
+	n := newNetwork(t)
+	synced, carried, till := n.villager(1000), n.villager(1000), n.villager(0)
+	n.Amend(func(b *protocol.Bylaws) { b.GrantLifetime = protocol.PeriodOf(3 * aDay) })
+	newcomer := n.villager(1000)
+	synced.sync()
+	carried.trip()
+	n.Pass(13 * aDay)
+	till.reconnect(PlanSync(till.Device, Urgent))
+	require.True(t, newcomer.stands().Expired)
+	for _, payer := range []member{synced, carried} {
+		require.Equal(t, device.Saved, till.sell(payer, 10).Progress)
+	}
+	n.Pass(2 * aDay)
+	require.True(t, synced.stands().Expired && carried.stands().Expired)
+}
+
+// Once it has been replayed for an hour, a parcel must not show that its account is being paid.
+func TestAReplayedParcelHasHadItsTurnThoughItsGrantKeepsAnEarlierExpiry(t *testing.T) {
+	n := newNetwork(t)
+	m := n.villager(1000)
+	n.Amend(func(b *protocol.Bylaws) { b.GrantLifetime = protocol.PeriodOf(3 * aDay) })
+	parcel := m.pack()
+	for _, want := range []bool{false, true} {
+		ledger := n.Founding.Ledger
+		reply := fixture.Must(fixture.Must(protocol.DecodeEnvelope(ledger, n.carry(parcel)[0])).OpenReply(ledger, m.Identity().Key))
+		require.Equal(t, want, reply.MayOmitNews())
+		n.Pass(2 * time.Hour)
+		n.Heartbeat()
+	}
 }

@@ -35,8 +35,27 @@ The one exception is a grant that the ledger has kept through an accepted loss (
 
 ## One delivery and one sync
 
-A sync gives credit back and asks again. A parcel cannot, since its device goes on paying while it is away. Only an expired grant can be given back unasked, and a parcel does that with its second request. If its first request is renewed, the release is about an earlier grant and does nothing, just as a sync would have released nothing.
+A sync gives credit back and asks again. A parcel cannot, since its device goes on paying while it is away. Only a grant that has surely expired can be given back unasked, and a parcel does that with its second request. If its first request is renewed, the release is about an earlier grant and does nothing, just as a sync would have released nothing.
 In the other cases the reply cuts the grant at once, and says that another parcel is needed.
+
+## What the next tester found
+
+The rule broke in five ways ([4400](bugs/4400-a-parcel-from-before-a-loss-stops-its-device.md) to [4404](bugs/4404-a-fetch-undoes-a-lowered-limit.md)). Two of the fixes had a choice, which we weighed on paper.
+
+| A release that a parcel in between has outdated | Outcome |
+|---|---|
+| Make every release about all requests so far | It is one line. But a sync that fails for want of signal would then undo the refill of a parcel that is away. |
+| Make every parcel's release about all requests so far, while credit is unreleased | Each parcel would undo the refill of the one before, for ever. |
+| Have the ledger count a release against later renewals | The device may by then have taken such a renewal as a whole new grant. |
+| Do it once, for the parcels that were away when the advice came | Chosen. It takes one stored number. |
+
+| Receipts after the lifetime is shortened | Outcome |
+|---|---|
+| End the grant when its standing does | It blocks a device from a grant that is live at the ledger, which was bug 4101. |
+| Keep the earlier standing for receipts | It needs no new rule, but covers only what was left of the earlier allowance. |
+| Have tills allow the old lifetime to everybody | They would call good the receipts of grants that have truly expired. |
+| State a longer `lifetime` | After an outage the block's time is stale, so a device would count past the ledger's end. |
+| State the later `expires` | Chosen. It takes version 5. |
 
 ## Measured
 
