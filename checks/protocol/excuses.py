@@ -36,9 +36,24 @@ class Excuses:
                        for hash, e in self.orders.items()))
 
     def above_lowered_limit(self, sync, s, height):
-        """Whether a request can have been refused for its account's limit: that had been lowered, and the device is told to give some back."""
+        """Whether a request can have been refused for its account's limit: that had been lowered, the account's escrow can have been
+        above it, and the device is told to give some back. Only the history can tell."""
         highest = max((x.value for x in self.set.get(("set_limit", s.account), ()) if x.first <= height), default=0)
-        return s.granted != sync["number"] and s.keep < s.allowance and min(self.may_be("set_limit", s.account, height - 1, height, 0)) < highest
+        limit = min(self.may_be("set_limit", s.account, height - 1, height, 0))
+        others = sum(self.most_escrow(d, height) for d, account in self.owner.items() if account == s.account and d != s.device)
+        excess = s.allowance + others - min(self.balance[s.account].during(height)) - limit
+        return s.granted != sync["number"] and s.keep < s.allowance and limit < highest and excess > 0
+
+    def most_escrow(self, device, height):
+        """The most that a device's escrow can have been during a block. It has no bound if the device can have won a grant unseen."""
+        totals = sorted(self.totals[device])
+        known = [t for t in totals if t[0] <= height]
+        granted, later = max((t[1] for t in known), default=0), min((t[1] for t in totals if t[0] > height), default=math.inf)
+        asked = self.signed["sync", device]  # a real device's requests are not in the record
+        if later > granted and (not asked or any(granted < x["number"] <= later and x["after"] < height for x in asked)):
+            return math.inf
+        since = max((t[0] for t in known if t[0] < height), default=0)
+        return max(0, max((t[2] for t in known if t[0] >= since), default=0) - self.spent(device, height - 1))
 
     def shows(self, height, what, target, value):
         views = [(account, view) for _, account, view in self.views if view["height"] == height]

@@ -41,7 +41,14 @@ func (w *world) fetch(h *handset, dice *rand.Rand) {
 	undisturbed := after.stopped == "" && h.copies == 0 && h.mustPay(w.now()) && !v.before.held
 	least := before.remaining
 	if v.answered { // only an answer can tell it to cut its grant to its cap, or by what a lowered limit lacks
-		least = min(least-overLimit, h.surelyAllowed(w.now()))
+		least = min(least, h.surelyAllowed(w.now()))
+		if overLimit > 0 {
+			backed := v.before.escrow - overLimit
+			for _, e := range h.entries[min(v.before.tip, len(h.entries)):] {
+				backed -= e.amount
+			}
+			least = min(least, backed)
+		}
 	}
 	w.demand(after.remaining >= least || !undisturbed, "fetch_keeps", "%s had %d, fetched, and has %d", h, before.remaining, after.remaining)
 	w.demand(h.seen.want == want || h.seen.want == h.wants || h.copies > 0, "leaves_no_trace", "the ledger takes %s to want %d", h, h.seen.want)
