@@ -168,3 +168,18 @@ func TestAReplayedParcelHasHadItsTurnThoughItsGrantKeepsAnEarlierExpiry(t *testi
 		n.Heartbeat()
 	}
 }
+
+// Before version 5, the parcel in between renews the whole escrow, and a fetch of just that much is met by another renewal.
+func TestAFetchOfJustTheEscrowDoesNotUndoALoweredLimit(t *testing.T) {
+	underEachRules(t, func(t *testing.T, newNetwork func() *network) {
+		n := newNetwork()
+		m := n.villager(1000)
+		escrow := m.stands().Remaining
+		n.Order(protocol.Action{Kind: protocol.SetLimit, Account: m.account(), Amount: 50})
+		reply, next := n.carry(m.pack())[0], m.pack()
+		m.open(reply)
+		n.carry(next)
+		require.EqualValues(t, 50, fixture.Must(n.client().Fetch(n.soon(), m.Device, escrow)).Remaining)
+		require.EqualValues(t, 50, n.Account(m.account()).Escrow)
+	})
+}

@@ -10,6 +10,6 @@ Found by: a tester, at 0442c302.
 
 **Fix.** It now does so only if the uptime or a certified time shows that the grant has expired.
 
-**Test.** `TestAGrantFollowsFromTheNewestAnswerHoweverAnswersArrive`, in `client`, now has a copy of the phone pack by a wrong clock.
+**Test.** `TestAGrantFollowsFromTheNewestAnswerHoweverAnswersArrive`, in `client`, now has a copy of the phone pack by a wrong clock. `TestOneDeliveryDoesWhatOneSyncDoesOrSaysWhatIsLeft` demanded one trip of a device with no uptime, which cannot tell that case from this one. It now demands one trip with an uptime, and at most two without.
 
 **Cost.** A device with only its date to go by needs a second parcel to replace an expired grant that the ledger will not renew. The first reply says so.

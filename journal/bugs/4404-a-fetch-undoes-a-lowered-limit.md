@@ -10,6 +10,6 @@ Found by: a tester, at 0442c302.
 
 **Fix.** Before version 5, a fetch passes over advice only if the device knew, when it asked, that its escrow was less than the fetch. Otherwise it obeys, gives the rest back and fetches again.
 
-**Test.** `TestAGrantFollowsFromTheNewestAnswerHoweverAnswersArrive`, in `client`, now also fetches exactly the escrow.
+**Test.** `TestAFetchOfJustTheEscrowDoesNotUndoALoweredLimit`, in `client`. The test of properties now also fetches exactly the escrow, but none of its 500 seeds shows this bug.
 
 **Cost.** Before version 5, a fetch that follows an unanswered request may take a second round.
