@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -63,15 +64,26 @@ func TestAGrantKeepsThePeriodsThatItWasWonUnder(t *testing.T) {
 }
 
 func TestARenewalThatItsDeviceMayHaveMissedBringsNoDeadlineNearer(t *testing.T) {
+	for _, rules := range []int{4, p.NewestRules} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) { renewUnderAShorterLifetime(t, rules) })
+	}
+}
+
+func renewUnderAShorterLifetime(t *testing.T, rules int) {
+	underVersion(t, rules)
 	w := newWorld(t)
 	ada := w.open(1000, 1)
 	equal(t, ada.phones[0].sync(0), p.OK)
 	w.wait(0)
 	before := w.view(ada.id).Devices[0]
-	w.amend(func(m *p.Committee) { m.GrantLifetime, m.ClaimWindow = 1000, 1000 })
+	w.amend(func(m *p.Committee) { m.Rules, m.GrantLifetime, m.ClaimWindow = rules, 1000, 1000 })
 	for range 2 {
 		equal(t, ada.phones[0].sync(0), p.OK)
-		equal(t, ada.phones[0].grant.Expires, w.now+1000)
+		told := w.now + 1000
+		if rules >= 5 { // Its receipts are good for as long as it may pay.
+			told = before.Expires
+		}
+		equal(t, ada.phones[0].grant.Expires, told)
 		w.wait(5000)
 		w.restart()
 		after := w.view(ada.id).Devices[0]
