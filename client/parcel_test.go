@@ -656,7 +656,11 @@ func TestTwoLyingNodesCanNeitherFalsifyAReplyNorSpoilATrip(t *testing.T) {
 						require.Empty(t, p.Third, "it could spend the last request early")
 						return []byte(protocol.StepDone), nil
 					}
-					r := fixture.Must(p.OpenReply(ledger, envelope(fixture.Must(honest()))))
+					truth, err := honest()
+					if err != nil { // Another node has answered first.
+						return nil, err
+					}
+					r := fixture.Must(p.OpenReply(ledger, envelope(truth)))
 					lie.change(p, r, old)
 					raw, _ := p.SealReply(ledger, r)
 					forged <- raw
