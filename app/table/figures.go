@@ -82,7 +82,7 @@ func (t *Table) checkTitle(top string) error {
 		}
 		if namesOtherUnit(line) {
 			return Refuse(i+1, "%.60q gives the amounts another unit than the ledger's; write them as plain amounts like 12.50, and remove those words", line)
-		} else if HasWord(line, scaleWords...) || unlistedUnit(line) != "" {
+		} else if HasWord(line, scaleWords...) || unlistedUnit(line) != "" || factor.MatchString(line) {
 			t.doubtScale(i+1, "%.60q may change what the numbers below it mean", line)
 		}
 	}

@@ -186,7 +186,8 @@ func TestAScaleIsSeenInATitleOrBesideTheAmount(t *testing.T) {
 func TestNoTotalVouchesForAnotherUnit(t *testing.T) {
 	files := []string{"name,limit,unit\nOak,200,cents", "name,limit,\nOak,200,pence", "name,limit,currency\nOak,200,lipa"}
 	for title := range strings.SplitSeq("Amounts in cents|Balances in cents|Wages (cents)|Wages week 3 cents|Cents|Cents paid this week|Unit: cents|In pence throughout|"+
-		"Wages (Thousand Tallies)|thousands of credits|Beträge in Cent|Суммы в копейках|All amounts in lipas|Amounts x100|Amounts in ¢", "|") {
+		"Wages (Thousand Tallies)|thousands of credits|Beträge in Cent|Суммы в копейках|All amounts in lipas|Amounts x100|Amounts in ¢|"+
+		"Balances cents January 2027|Balances: cent amounts|Wages (c)|Wages (k) week 3|Wages (1000s)|Wages (EUR 1000)|In units of 100", "|") {
 		files = append(files, title+"\nname,limit\nOak,200")
 	}
 	for _, file := range files {
@@ -195,6 +196,17 @@ func TestNoTotalVouchesForAnotherUnit(t *testing.T) {
 			fixture.WantCode(t, err, table.BadCSV)
 			require.ErrorContains(t, err, "unit", file)
 		}
+	}
+}
+
+func TestATitleThatOnlyMightNameAUnitIsPassedOverWithTheRightTotal(t *testing.T) {
+	for title := range strings.SplitSeq("Figures in brackets are debts|Figures in red: debts|Amounts in tallies unless stated otherwise|Prepared by Penny|Members (M. Smith)|"+
+		"Page 1 of 100|(c) 2027 Ferrowmere Co-op|Invoice 1000|Members (100 in all)", "|") {
+		file := title + "\nname,limit\nMill,7"
+		_, err := read(file)
+		assert.Equal(t, table.TotalNeeded, protocol.CodeOf(err), title)
+		_, err = readWith(file, "7")
+		assert.NoError(t, err, title)
 	}
 }
 

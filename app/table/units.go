@@ -81,7 +81,11 @@ func unitIn(note string, signed bool) (unit string, listed bool) {
 }
 
 var (
-	// factor matches a scale that is written in digits or signs, and statedUnit captures what a title says that its numbers are in.
+	// scale matches what is surely a scale in digits, signs or short forms. "(c)" is one only at the end, since it may claim a copyright.
+	scale = regexp.MustCompile(`(?i)(\b(in|en|em|x|times|1/|(units|multiples) of|(divided?|multipl(y|ied)) by)|[×*÷]) ?((?-i:[A-Z]{3})|\p{Sc})? ?10?[,.' ]?00+(\D|$)|` +
+		`\b10?[,.' ]?00+s\b|\(((?-i:[A-Z]{3})|\p{Sc})? ?1[,.' ]?000 ?((?-i:[A-Z]{3})|\p{Sc})?\)|(^|\D)['’]000|[\p{Sc}(]000|[¢￠]|\b(?-i:[kKmMT](EUR|USD|GBP|[€$£]))|` +
+		`(\b(in|en|em) |\()((cts?|mn|mio|mil|miles|mille|mila|minor|sen|fen|fils|[öø]re)\b|[pkm]( ?\p{Sc}|\))|[cpkm][^\pL\d]*$)`)
+	// factor matches whatever might be one, and statedUnit captures what a title says that its numbers are in.
 	factor = regexp.MustCompile(`(?i)(\b(in|en|em|x|by|of|times|1/)|[×*÷(]) ?(\pL+|\p{Sc})? ?10?[,.' ]?00+(\D|$)|(^|\D)['’]000|[\p{Sc}(]000|[¢￠]|` +
 		`\b(?-i:[kKmMT](EUR|USD|GBP|[€$£]))|(\b(in|en|em) |\()(c|cts?|p|k|m|mn|mio|mil|miles|mille|mila|minor|sen|fen|fils|[öø]re)\b`)
 	statedUnit = regexp.MustCompile(`(?i)\b(?:(?:amounts|figures|values|sums)(?: are)?(?: shown| given| stated)? in|currency:) ([^-–,;.()\t|"]+)`)
@@ -97,26 +101,27 @@ func unlistedUnit(text string) string {
 	return ""
 }
 
-// namesOtherUnit reports whether a text says that amounts are in parts or multiples of a unit, or in one that is no currency.
+// namesOtherUnit reports whether a text surely says that amounts are in parts or multiples of a unit, or in one that is no currency.
 // A word of scale does so unless it is within a name or a saying, as in "Ten Cent Store" and "3 per cent".
+// An unknown word does so only alone, since "Figures in brackets are debts" begins in the same way.
 func namesOtherUnit(text string) bool {
-	if unit := unlistedUnit(text); unit != "" && !slices.ContainsFunc(strings.Fields(unit), IsCurrency) {
+	if unit := strings.Fields(unlistedUnit(text)); len(unit) == 1 && !HasWord(unit[0], printWords...) {
 		return true
 	}
-	for phrase := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsPunct(r) || r == '\t' || r == '|' }) {
+	for phrase := range strings.FieldsFuncSeq(period.ReplaceAllString(text, "|"), func(r rune) bool { return unicode.IsPunct(r) || r == '\t' || r == '|' }) {
 		words := slices.Concat([]string{""}, protocol.Words(phrase), []string{""})
 		for i, word := range words {
 			if !slices.Contains(scaleWords, word) {
 				continue
 			}
 			before, after := words[i-1], words[i+1]
-			ends := after == "" || IsCurrency(after) || slices.Contains(ownUnits, after) || slices.Contains(unitWords, after) || slices.Contains(remarkWords, after)
-			if slices.Contains(inWords, before) || ends && !slices.Contains(noUnitAfter, before) {
+			ends := after == "" || IsCurrency(after) || slices.Contains(slices.Concat(ownUnits, unitWords, remarkWords, totalledWords), after)
+			if slices.Contains(inWords, before) || ends && !slices.Contains(noUnitAfter, before) && word != "penny" { // which is a name too
 				return true
 			}
 		}
 	}
-	return factor.MatchString(text)
+	return scale.MatchString(text)
 }
 
 // checkHeadings refuses those under which amounts may not be whole units of one currency.

@@ -16,6 +16,8 @@ var (
 	// A word of scale is a unit after one of inWords, and is none after one of noUnitAfter.
 	inWords     = protocol.Words("in en em w в")
 	noUnitAfter = protocol.Words("per and few mr mrs ms miss")
+	// printWords say how some amounts are printed, and not what they are in.
+	printWords = protocol.Words("brackets parentheses red bold italics")
 	// ownUnits are what cooperatives call their unit, and short forms that name a currency only where a unit is expected.
 	ownUnits = protocol.Words("tally tallies points puntos punkte lets taler acorns bobbins talents talente tly fmc kshs ushs tshs shs r n rm bs q fr ft tl")
 	// unitWords and remarkWords are all that a heading may say in brackets, besides a date and a unit. A remark might turn the sign of a balance.
