@@ -24,7 +24,7 @@ const (
 	Declined  State = "declined"  // by so many that too few are left to sign it
 	Expired   State = "expired"
 	Refused   State = "refused"
-	Stopped   State = "stopped" // it cannot be carried out whole, but some parts that still can have their signatures
+	Stopped   State = "stopped" // it cannot be carried out whole, but a part that still can has a signature that counts
 	Done      State = "done"
 )
 
@@ -221,13 +221,14 @@ func (p *Proposal) padOpened() {
 // judge looks at every order, since a steward can sign or withdraw from only some.
 func (p *Proposal) judge(roster *protocol.Roster) {
 	some := func(is func(*protocol.Order) bool) bool { return slices.ContainsFunc(p.pending, is) }
+	signed := some(func(o *protocol.Order) bool { return roster.Committee().StewardsAmong(o.Signatures) > 0 })
 	switch {
 	case p.passed == len(p.Orders):
 		p.State, p.Refusal = Refused, protocol.AlreadyImported
 	case len(p.done)+p.passed == len(p.Orders):
 		p.State = Done
 		p.padOpened()
-	case (p.Refusal != protocol.OK || p.lapsed) && some(roster.Committee().Authorize):
+	case (p.Refusal != protocol.OK || p.lapsed) && signed:
 		p.State, p.Refusal = Stopped, cmp.Or(p.Refusal, protocol.OrderExpired)
 	case p.Refusal != protocol.OK:
 		p.State = Refused
@@ -235,7 +236,7 @@ func (p *Proposal) judge(roster *protocol.Roster) {
 		p.State = Expired
 	case !some(func(o *protocol.Order) bool { return !roster.Committee().Authorize(o) }):
 		p.State = Ready
-	case !some(func(o *protocol.Order) bool { return roster.Committee().StewardsAmong(o.Signatures) > 0 }):
+	case !signed:
 		p.State = Withdrawn
 	case len(roster.Committee().Stewards)-len(p.DeclinedBy(roster)) < roster.Committee().Threshold:
 		p.State = Declined

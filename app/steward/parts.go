@@ -12,7 +12,7 @@ import (
 )
 
 // The ledger takes each part of a long list alone. So a list counts as refused only once no part that could still be
-// carried out has its signatures, and whatever stops it halfway says which parts stand.
+// carried out has any signature, and whatever stops it halfway says which parts stand.
 
 // Parts says what some of the orders cover. places count from 0, and rise.
 func (orders Orders) Parts(places []int) string {
@@ -65,7 +65,7 @@ func (orders Orders) SubmitEach(ctx context.Context, c *client.Client, keys ...e
 func (p *Proposal) Err() error {
 	err := p.Orders.stoppedAt(p.PartsDone(), p.Refusal.Err())
 	if p.State == Stopped && err != nil {
-		return fmt.Errorf("other parts have their signatures, and can be carried out until their signers withdraw; one was refused: %w", err)
+		return fmt.Errorf("other parts are still signed, and can be carried out until their signers withdraw; one was refused: %w", err)
 	}
 	return err
 }

@@ -125,8 +125,8 @@ func TestNoPartOfARefusedListTakesEffectAfterwards(t *testing.T) {
 		o.Order(protocol.Action{Kind: protocol.SetLimit, Account: o.members[2], Amount: 5_00})
 		_, err := o.approve(o.listed(list).Orders, o.Stewards[1])
 		fixture.WantCode(t, err, protocol.Superseded)
-		require.Equal(t, steward.Refused, o.listed(list).State)
 		require.Equal(t, []protocol.Amount{1_00, 1_00, 5_00}, o.limitsAfterAnyoneSubmits(o.listed(list).Orders))
+		o.isRefusedOnceTheyWithdraw(list, o.Stewards[0])
 	})
 	t.Run("it came as a file with all its signatures", func(t *testing.T) {
 		o := newOffice(t)
@@ -135,8 +135,8 @@ func TestNoPartOfARefusedListTakesEffectAfterwards(t *testing.T) {
 		o.Order(protocol.Action{Kind: protocol.SetLimit, Account: o.members[2], Amount: 5_00})
 		_, err := o.approve(list, o.Stewards[1])
 		fixture.WantCode(t, err, protocol.Superseded)
-		require.Equal(t, steward.Refused, o.listed(list).State)
 		require.Equal(t, []protocol.Amount{1_00, 1_00, 5_00}, o.limitsAfterAnyoneSubmits(list))
+		o.isRefusedOnceTheyWithdraw(list, o.Stewards[0])
 	})
 	t.Run("its second part is refused when it is submitted", func(t *testing.T) {
 		o := newOffice(t)
@@ -156,12 +156,27 @@ func TestAListIsNotCalledRefusedWhileAPartHasItsSignatures(t *testing.T) {
 	o.Order(protocol.Action{Kind: protocol.SetLimit, Account: o.members[2], Amount: 5_00})
 	_, err := o.approve(list, o.Stewards[2])
 	require.ErrorContains(t, err, "until their signers withdraw")
-	stopped := o.listed(list)
-	require.Equal(t, steward.Stopped, stopped.State)
-
-	require.NoError(t, stopped.Withdraw(t.Context(), o.c, o.Stewards[0]))
-	require.Equal(t, steward.Refused, o.listed(list).State)
+	o.isRefusedOnceTheyWithdraw(list, o.Stewards[:2]...)
 	require.Equal(t, []protocol.Amount{1_00, 1_00, 5_00}, o.limitsAfterAnyoneSubmits(list))
+}
+
+func (o *office) isRefusedOnceTheyWithdraw(list steward.Orders, signers ...ed25519.PrivateKey) {
+	for _, key := range signers {
+		require.Equal(o, steward.Stopped, o.listed(list).State)
+		require.NoError(o, o.listed(list).Withdraw(o.Context(), o.c, key))
+	}
+	require.Equal(o, steward.Refused, o.listed(list).State)
+}
+
+func TestOneStewardCannotCarryOutAPartOfAListThatIsCalledRefused(t *testing.T) {
+	o := newOffice(t)
+	list := o.list()
+	fixture.Must(o.approve(list, o.Stewards[0]))
+	o.Order(protocol.Action{Kind: protocol.SetLimit, Account: o.members[2], Amount: 5_00})
+	saved := o.listed(list).Orders
+	o.isRefusedOnceTheyWithdraw(list, o.Stewards[0])
+	saved.Sign(o.Founding.Ledger, o.Stewards[1])
+	require.Equal(t, []protocol.Amount{1_00, 1_00, 5_00}, o.limitsAfterAnyoneSubmits(saved))
 }
 
 func TestAFileInPartsLeavesNoPartUndecided(t *testing.T) {

@@ -329,7 +329,7 @@ const words = {
     doneBefore: "Another order had done this already, under the same reference, so it was not done a second time. A further payment needs a reference of its own.",
     unchecked: "The committee did not say how this order stands with the ledger, so any names and warnings are missing here. Open it again to retry.",
     partDone: (done, all, stands) => `Part of it has been carried out: ${done} of its ${all} orders (${stands}).`,
-    stopped: "Other parts have their signatures, and can be carried out until their signers withdraw.",
+    stopped: "Other parts are still signed, and can be carried out until their signers withdraw.",
     refusedBecause: (why) => `The ledger refused it: ${why}.`,
     offline: "For a key that is kept offline, save the file, sign it with “tallyline order sign”, and open it here.",
     comeBack: " Come back to this browser for the invitations.",
