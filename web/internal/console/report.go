@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -68,10 +69,24 @@ func (s Steward) CheckImport(ctx context.Context, file MemberFile) (found Warnin
 	} else if taken || err != nil { // The order's page warns of what is left.
 		return found, err
 	}
-	if found.Duplicates, err = in.Duplicates(ctx, s.reader(), list, func() {}); err == nil {
-		err = steward.RefuseCertain(found.Duplicates)
+	found.Duplicates, err = in.Duplicates(ctx, s.reader(), list, func() {})
+	if err == nil && in.Clerk.Is(protocol.PublicKeyOf(s.key)) {
+		found.Duplicates, err = s.withoutOwn(ctx, found.Duplicates, steward.Import{Members: list.Members, Secret: s.secretOf(&paper{Salt: source}), Invite: true, Ref: ref})
 	}
-	return found, err
+	return found, cmp.Or(err, steward.RefuseCertain(found.Duplicates))
+}
+
+// withoutOwn leaves out the old numbers that this very import has brought, as the clerk's may have in any browser.
+func (s Steward) withoutOwn(ctx context.Context, found []steward.Duplicate, own steward.Import) ([]steward.Duplicate, error) {
+	if steward.RefuseCertain(found) == nil {
+		return found, nil
+	}
+	left, err := own.Orders().NamesakesLeft(ctx, s.client, s.key, func() {})
+	others := map[string]bool{}
+	for _, row := range left {
+		others[row.MemberNo] = true
+	}
+	return slices.DeleteFunc(found, func(row steward.Duplicate) bool { return row.Certain && !others[row.MemberNo] }), err
 }
 
 // refuseFinished is for a list of balances that the ledger has some of. Only rows that it still awaits are worth signing for.

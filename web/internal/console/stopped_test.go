@@ -44,3 +44,25 @@ func TestAClerksImportThatStopsAtAnOldNumberGivesTheInvitationsSoFar(t *testing.
 	fixture.WantCode(t, err, protocol.AlreadyImported)
 	require.Equal(t, protocol.MaxOpenings, strings.Count(fixture.Must(clerk.Invitations(t.Context(), Mailing{ref, "#invited/"})), "#invited/"))
 }
+
+func TestAClerksSameFileWithOldNumbersGivesTheSameInvitationsInAnotherBrowser(t *testing.T) {
+	committee, key := ledgertest.New(t), ledgertest.NewKey()
+	committee.Order(protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1_00, Accounts: 9}})
+	browser := func() Steward {
+		return Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), key}
+	}
+	const members = "name;limit;member_no\nElm;1.00;71\nOak;1.00;72\n"
+	invitations := func(clerk Steward) string {
+		file := counted(MemberFile{Text: members})
+		found, err := clerk.CheckImport(t.Context(), file)
+		require.NoError(t, err)
+		require.Empty(t, found.Duplicates)
+		ref := fixture.Must(clerk.Import(t.Context(), file))
+		fixture.Must(clerk.Approve(t.Context(), Approval{Ref: ref}))
+		return fixture.Must(clerk.Invitations(t.Context(), Mailing{ref, "#invited/"}))
+	}
+	require.Equal(t, invitations(browser()), invitations(browser()))
+
+	_, err := browser().CheckImport(t.Context(), counted(MemberFile{Text: members + "Ash;1.00;73\n"}))
+	fixture.WantCode(t, err, protocol.AlreadyImported)
+}
