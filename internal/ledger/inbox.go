@@ -218,6 +218,9 @@ func (l *Ledger) appointClerk(a allowedAction) protocol.Result {
 func (l *Ledger) setClerk(next protocol.Clerk) {
 	if next.Key != l.clerk.Key {
 		l.voidInvitations(true)
+		if l.Rules() >= 5 && l.clerk.Key != (protocol.PublicKey{}) {
+			l.mark(clerkLeftSetting.of())
+		}
 	}
 	l.clerk = next
 }

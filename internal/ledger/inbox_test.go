@@ -199,6 +199,22 @@ func TestAClerksOpeningDoesNotOutliveAStewardWhoMayHaveSeenItsInvitations(t *tes
 	equal(t, w.order(openings(1, 100), clerk).Code, p.OK)
 }
 
+func TestTheStewardsOpeningDoesNotOutliveAClerkWhoMayHaveSeenItsKeys(t *testing.T) {
+	w := newWorld(t)
+	appoint := func(name string) p.Action {
+		return p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Key: fixture.Public(name), Limit: 100, Accounts: 4}}
+	}
+	for _, c := range []struct {
+		then p.Action
+		want p.Code
+	}{{appoint("clerk"), p.OK}, {appoint("clerk"), p.OK}, {appoint("another"), p.Superseded}, {p.Action{Kind: p.DismissClerk}, p.Superseded}} {
+		early := coop.OrderAfter(w.Point(), openings(1, 100), w.now+1000, coop.Stewards[:2]...)
+		equal(t, w.order(c.then).Code, p.OK)
+		equal(t, w.apply(early).Code, c.want)
+		equal(t, w.order(openings(1, 100)).Code, p.OK)
+	}
+}
+
 func TestAStewardsKeyIsNeverTheClerks(t *testing.T) {
 	w, dara := newWorld(t), fixture.Key("dara")
 	appoint := p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Key: p.PublicKeyOf(dara), Limit: 100, Accounts: 4}}
