@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -143,4 +144,108 @@ func TestLong_SettingTheDuesWithAChargeIsARepeatOnlyIfTheyAreInForce(t *testing.
 	w.refused("name_used", "%s --now --ref first", set)
 	w.do("%s", set)
 	w.says(w.text("%s --now --ref first", set), "in force already")
+}
+
+func underRules4(charter *protocol.Charter) { charter.Rules = 4 }
+
+func TestLong_AKeyIsReplacedWhoeverBeganTheCommandThatTheClerkRuns(t *testing.T) {
+	w := twoOfThree(t, underRules4)
+	const open, stewards = "account open %s --name %s --limit 200000 --recovery %[2]s.key", "STEWARD --key ada.key"
+	w.appointCleo(1)
+	w.do("account open %s --name mill --limit 10 --recovery mill.key --propose", asBen)
+	seen := fixture.Must(keyfile.ReadRecovery(w.path("mill.key")))
+	w.do("steward change %s --remove ben", stewards)
+	w.do("account open %s --name mill --limit 10 --recovery mill.key", asCleo)
+	w.equal("whether Ben knows the key", fixture.Must(keyfile.ReadRecovery(w.path("mill.key"))).Seed == seen.Seed, false)
+
+	proposal := w.do(open+" --propose", asAda, "farm").Proposal
+	w.refused("beyond_clerk", open, asCleo, "farm")
+	seen = fixture.Must(keyfile.ReadRecovery(w.path("farm.key")))
+	w.do("clerk dismiss %s", stewards)
+	w.refused("key_seen", open, stewards, "farm")
+	w.do("order withdraw %s %s", asAda, proposal)
+	w.do(open, stewards, "farm")
+	w.equal("whether the clerk knows the key", fixture.Must(keyfile.ReadRecovery(w.path("farm.key"))).Seed == seen.Seed, false)
+}
+
+func TestLong_AKeyThatIsInUseStaysWhenTheClerkRunsItsCommandAfterARemoval(t *testing.T) {
+	w := twoOfThree(t)
+	const open = "account open %s --name farm --limit 200000 --recovery farm.key"
+	w.appointCleo(1)
+	w.do("order approve STEWARD %s", w.do(open+" --propose", asAda).Proposal)
+	inUse := fixture.Must(keyfile.ReadRecovery(w.path("farm.key")))
+	w.do("steward change STEWARD --key ada.key --remove ben")
+	w.do(open, asCleo)
+	w.equal("whether the file has the key", fixture.Must(keyfile.ReadRecovery(w.path("farm.key"))).Seed == inUse.Seed, true)
+}
+
+// importThatTheClerkHasSeen returns a proposal, and the secret of its invitations.
+func (w *world) importThatTheClerkHasSeen() (string, steward.Secret) {
+	const run = "account import %s members.csv FIGURES --invite"
+	w.appointCleo(1)
+	w.write("members.csv", plainMembers(2))
+	proposal := w.do(run+" --propose", asAda).Proposal
+	w.refused("beyond_clerk", run, asCleo)
+	return proposal, w.secretIn("members.import")
+}
+
+func TestLong_AProposedImportIsNotApprovedOnceAClerkWhoHasSeenItHasLeft(t *testing.T) {
+	w := twoOfThree(t)
+	proposal, seen := w.importThatTheClerkHasSeen()
+	w.do("clerk dismiss STEWARD --key ada.key")
+	w.refused("superseded", "order approve STEWARD %s", proposal)
+	w.do("account import STEWARD --key ada.key members.csv FIGURES --invite")
+	account, key := w.rowIn("members.import", 0)
+	w.refused("invitation_void", "account accept CHARTER --device thief --new thief.key %s", seen.RecoveryKey(0, account).Text())
+	w.do("account accept CHARTER --device phone --new own.key %s", key)
+}
+
+// clerkTookIt also matches the nodes' logs, which every failing test prints.
+const clerkTookIt = `the dismissed clerk has taken the account|^node \d:$`
+
+func (w *world) clerkCannotAccept(seen steward.Secret, account string) {
+	invitation := seen.RecoveryKey(0, fixture.Must(protocol.ParseAccount(account)))
+	if w.try("account accept CHARTER --device thief --new thief.key %s", invitation.Text()).Error == "" {
+		w.Error("the dismissed clerk has taken the account")
+	}
+}
+
+func TestLong_AnImportThatIsApprovedBeforeItsClerkLeavesGivesTheClerkNoAccount(t *testing.T) {
+	if knownbug.Shown(t, 4426, clerkTookIt) {
+		return
+	}
+	w := twoOfThree(t)
+	proposal, seen := w.importThatTheClerkHasSeen()
+	account := w.do("order approve STEWARD %s", proposal).Account
+	w.do("clerk dismiss STEWARD --key ada.key")
+	w.clerkCannotAccept(seen, account)
+}
+
+func TestLong_UnderVersion4AnImportThatIsApprovedAfterItsClerkHasLeftGivesTheClerkNoAccount(t *testing.T) {
+	if knownbug.Shown(t, 4426, clerkTookIt) {
+		return
+	}
+	w := twoOfThree(t, underRules4)
+	proposal, seen := w.importThatTheClerkHasSeen()
+	w.do("clerk dismiss STEWARD --key ada.key")
+	if approved := w.try("order approve STEWARD %s", proposal); approved.Error == "" {
+		w.clerkCannotAccept(seen, approved.Account)
+	}
+}
+
+func TestLong_ADeviceThatARemovedStewardHasSeenIsNeverAdded(t *testing.T) {
+	w := twoOfThree(t)
+	const stewards = "STEWARD --key ada.key"
+	add := "device add %s --account " + w.do("account open %s --name farm --limit 100 --recovery farm.key", stewards).Account + " --device %s"
+	w.refused("not_allowed", add, asBen, "seen")
+	w.do("device new CHARTER --device unrecorded")
+	w.do("device new CHARTER --device early")
+	w.do(add, stewards, "early")
+	w.do("steward change %s --remove ben", stewards)
+	w.refused("key_seen", add, stewards, "seen")
+	w.refused("key_seen", add, stewards, "unrecorded")
+	w.do(add, stewards, "early")
+
+	w.refused("not_allowed", add, asAda, "later")
+	w.do(add, stewards, "later")
 }

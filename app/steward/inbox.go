@@ -31,6 +31,9 @@ const (
 // Open reports whether a proposal in this state may yet be carried out.
 func (s State) Open() bool { return s == Waiting || s == Ready || s == Withdrawn }
 
+// Signed reports whether a proposal in this state has signatures by which some of it may yet be carried out.
+func (s State) Signed() bool { return s == Waiting || s == Ready || s == Stopped }
+
 // A Proposal is orders in the inbox that are approved together.
 type Proposal struct {
 	ID        protocol.ShortHash

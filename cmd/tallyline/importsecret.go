@@ -41,7 +41,7 @@ func (j *importJob) checkCustody(p *steward.Proposal) error {
 	case !broken:
 		return cli.Errorf("import_changed", "the clerk has run the import in %s, and so could use its invitations, which on the stewards' order would outlast the clerk's office; "+
 			"have the clerk finish it, appointed for more if need be, or dismiss the clerk and run this again; if it was never sent, start afresh with another --out", j.dir)
-	case p != nil && (p.State == steward.Waiting || p.State == steward.Ready || p.State == steward.Stopped):
+	case p != nil && p.State.Signed():
 		return cli.Errorf("import_changed", "a clerk who has left knows the keys in proposal %s; have its signers withdraw, and run this again", p.ID)
 	}
 	return protocol.Superseded.Err()

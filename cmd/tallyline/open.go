@@ -56,7 +56,9 @@ number, with the payments that have been held there. Read the number off their w
 }
 
 func (s *session) reopen(number string, opening protocol.Opening, path string) (_ cli.Result, err error) {
-	if s.account, err = protocol.ParseAccount(number); err != nil {
+	if s.clerk != nil {
+		return nil, cli.Errorf(protocol.NotAllowed, "only the stewards can open an account under its old number")
+	} else if s.account, err = protocol.ParseAccount(number); err != nil {
 		return nil, err
 	}
 	result, err := s.orderNewKey(path, func(key protocol.PublicKey) protocol.Action {
@@ -159,6 +161,11 @@ func (s *session) keepKey(path string, action protocol.Action, write func() erro
 		if err != nil || !file.orders.AsksSame(steward.Orders{{Action: action}}) {
 			return nil, false, cli.Errorf("file_exists", "%s exists, and is never overwritten; choose another path", path)
 		}
+		if s.clerk != nil {
+			if err := s.saveKept(file); err != nil {
+				return nil, false, err
+			}
+		}
 		return file, true, keyfile.SyncName(path) // the last try may have ended before that
 	}
 	if err := s.checkSigners(action); err != nil {
@@ -193,20 +200,27 @@ func (s *session) saveKept(file *orderFile) error {
 // errKeySeen says that a new key has not come into use, and must not.
 var errKeySeen = errors.New("somebody who could have seen the key has left office")
 
-// checkCustody returns errKeySeen if that is so of a kept order's key. The order must be void, or else the clerk's.
+// keySeen refuses such a key where the command cannot draw a new one.
+const keySeen protocol.Code = "key_seen"
+
+// checkCustody returns errKeySeen if that is so of a kept order's key. The order must be void, or else an opening that a clerk has signed.
 func (s *session) checkCustody(order *protocol.Order) error {
 	if len(s.flags.stewards) == 0 { // It is the member's own.
 		return nil
 	}
 	in, err := s.inbox() // which also learns of every handover
 	custody := steward.Custody{Since: order.Seen}
-	if len(order.Signatures) > 0 {
-		custody.Clerk = order.Signatures[0].Key
+	for _, signature := range order.Signatures {
+		if !in.Clerk.Is(signature.Key) {
+			custody.Clerk = signature.Key
+		}
 	}
 	if err != nil || !custody.Broken(s.Roster(), in.Clerk) {
 		return err
 	} else if done, err := (steward.Orders{order}).IsAllIn(s.ctx, s.Client, s.keys[0], s.progressed); done || err != nil {
 		return err
+	} else if p := in.Find(protocol.BatchOf(s.Roster().Ledger, steward.Orders{order})); p != nil && p.State.Signed() { // as it can be before version 5
+		return cli.Errorf(keySeen, "a clerk who has left knows the key in proposal %s; have its signers withdraw, and run this again", p.ID)
 	}
 	return errKeySeen
 }
@@ -214,7 +228,7 @@ func (s *session) checkCustody(order *protocol.Order) error {
 // sendKept signs a new key's order, and submits or proposes it. One that is superseded never put the key to use, so it is drafted again.
 // It returns errKeySeen if that takes a new key.
 func (s *session) sendKept(file *orderFile, resumed bool) (result cli.Result, err error) {
-	if resumed && len(file.orders[0].Signatures) > 0 { // The clerk's leaving voids the order only for a clerk.
+	if resumed && len(file.orders[0].Signatures) > 0 { // Before version 5, the ledger does not void it for everybody's leaving.
 		if err := s.checkCustody(file.orders[0]); err != nil {
 			return nil, err
 		}
