@@ -27,7 +27,7 @@ The console no longer links the ledger.
 | The ledger voids a whole batch when one part is refused | It cannot tell whether a batch is true. One steward could veto any order by listing it with a dead one. |
 | Each part names its siblings, under the signatures | It is the only way to make a list all or nothing. It needs a new form of order and staged parts in the ledger's state, and would do nothing for version 4. |
 | Always submit every part | Nothing signed is left undecided. But an import of balances whose first part is refused would open thousands of accounts that must then be undone. It is used only for files of limits and of undoing, where no inbox can take a signature back. |
-| **Ask first, withdraw from what is left, and call it refused only when no good part has its signatures** | Chosen. It uses only orders that the ledger has always had. If a command is killed before it withdraws, the proposal shows as `stopped`, which is true. |
+| **Ask first, withdraw from what is left, and call it refused only when no good part has any signature** | Chosen. We first asked only that none had enough, which left the proposer's ([bug 4422](bugs/4422-a-refused-list-kept-a-signature.md)). It uses only orders that the ledger has always had. If a command is killed before it withdraws, the proposal shows as `stopped`, which is true. |
 
 ## The clerk's old numbers
 

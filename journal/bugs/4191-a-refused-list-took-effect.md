@@ -8,7 +8,7 @@ Found by: a tester, at e5629717.
 
 **Cause.** The approver's signature went on every part before the program learned that one was void, and the ledger voids only that part.
 
-**Fix.** The approver first asks the ledger, and signs nothing if a part is void. If a part is refused later, the approver's signature is withdrawn from the rest. A proposal is `refused` only when no part that is still good has its signatures, and until then it is `stopped`. `order submit` refuses a list that the inbox shows as refused, and otherwise puts every part to the ledger. Each error names the accounts or members whose parts stand. See [the design](../asking-the-ledger-about-orders.md).
+**Fix.** The approver first asks the ledger, and signs nothing if a part is void. If a part is refused later, the approver's signature is withdrawn from the rest. A proposal is `refused` only when no part that is still good has any signature ([4422](4422-a-refused-list-kept-a-signature.md)), and until then it is `stopped`. `order submit` refuses a list that the inbox shows as refused, and otherwise puts every part to the ledger. Each error names the accounts or members whose parts stand. See [the design](../asking-the-ledger-about-orders.md).
 
 **Tests.** `TestNoPartOfARefusedListTakesEffectAfterwards`, `TestAListIsNotCalledRefusedWhileAPartHasItsSignatures` and `TestAFileInPartsLeavesNoPartUndecided`.
 
