@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -20,7 +21,17 @@ const (
 	firstLook = 10 * time.Millisecond
 	// quorumOrFailure makes a thorough question wait for 2f+1 answers, unless every other node has failed.
 	quorumOrFailure = endlessPatience - 1
+	// A check was held up if its program did not run for half of Waits.Quiet, and for leastPause. It is made mostChecks times at most.
+	leastPause, mostChecks = 350 * time.Millisecond, 4
 )
+
+// A Pool is a Transport that keeps connections open between calls.
+type Pool interface {
+	// HasIdle reports whether it has any that no call is using.
+	HasIdle() bool
+	// Close makes later calls connect afresh. Those that are under way go on.
+	Close()
+}
 
 type hasteKey struct{}
 
@@ -35,15 +46,30 @@ type Waits struct {
 	Answer time.Duration // for each answer
 }
 
-// Check runs the reads that come before a payment, and gives them the Current outcome. It reports whether the device has signal, even if it fails.
-// Checks take turns, since a node answers only so many of an account's reads in a second. One whose turn does not come has the signal of those ahead.
-func (c *Client) Check(ctx context.Context, w Waits, reads func(context.Context, *Client, protocol.Outcome) error) (signal bool, err error) {
+// Check runs the reads that come before a payment, and gives them the Current outcome. If it fails, it reports whether that is because the device has no signal.
+// Silence shows that only if the device has listened to its end, so a check that is called off finds nothing, and one that was held up is made again.
+func (c *Client) Check(ctx context.Context, w Waits, reads func(context.Context, *Client, protocol.Outcome) error) (noSignal bool, err error) {
+	for range mostChecks {
+		longestPause := watchForPauses()
+		signal, failure := c.checkOnce(ctx, w, reads)
+		heldUp := longestPause() > max(w.Quiet/2, leastPause)
+		if err = failure; err == nil || ctx.Err() != nil {
+			break
+		} else if !heldUp {
+			return !signal, err
+		}
+	}
+	return false, err
+}
+
+// checkOnce waits for its turn, since a node answers only so many of an account's reads in a second. One whose turn does not come has the signal of those ahead.
+func (c *Client) checkOnce(ctx context.Context, w Waits, reads func(context.Context, *Client, protocol.Outcome) error) (signal bool, err error) {
 	waiting, cancel := Patiently(ctx, 2*w.Answer)
 	defer cancel()
 	release, inTurn := c.asking.take(waiting)
 	defer release()
 	if !inTurn {
-		return c.hadSignal.Load(), waiting.Err()
+		return !c.hadNoSignal.Load(), waiting.Err()
 	}
 	err = c.IfSignal(WithProgress(ctx, func() { c.asking.progress(); progressed(ctx) }), func(ctx context.Context, own *Client) error {
 		var signs signs
@@ -54,14 +80,53 @@ func (c *Client) Check(ctx context.Context, w Waits, reads func(context.Context,
 				giveUp()
 			}
 		}).Stop()
-		now, err := own.current(first, &signs)
-		signal = err == nil || signs.count() > own.Roster().Committee().F()
-		if c.hadSignal.Store(signal); err != nil {
+		now, err := own.currentAfresh(first, &signs, w.Quiet/4)
+		if signal = err == nil || signs.count() > own.Roster().Committee().F(); err != nil {
 			return err
 		}
+		c.hadNoSignal.Store(false)
 		return reads(ctx, own, now)
 	})
+	c.hadNoSignal.Store(!signal && ctx.Err() == nil)
 	return signal, err
+}
+
+// watchForPauses returns a function that ends the watch, and gives the longest time for which the program did not run.
+func watchForPauses() (longest func() time.Duration) {
+	stop, found, last := make(chan struct{}), make(chan time.Duration), time.Now()
+	go func() {
+		var pause time.Duration
+		for stopped := false; !stopped; {
+			select {
+			case <-stop:
+				stopped = true
+			case <-time.After(leastPause / 5):
+			}
+			now := time.Now()
+			pause, last = max(pause, device.Elapsed(last, now)), now
+		}
+		found <- pause
+	}()
+	return func() time.Duration { close(stop); return <-found }
+}
+
+// currentAfresh is current. Connections that were kept open can die without a word, so if they are slow it asks on new ones as well.
+func (c *Client) currentAfresh(ctx context.Context, signs *signs, slow time.Duration) (protocol.Outcome, error) {
+	pool, ok := c.transport.(Pool)
+	if !ok || !pool.HasIdle() {
+		return c.current(ctx, signs)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan error, 2)
+	look := func() {
+		_, err := c.current(ctx, signs)
+		ended <- err
+	}
+	go look()
+	defer time.AfterFunc(slow, func() { pool.Close(); look() }).Stop()
+	err := <-ended
+	return c.Newest(), err
 }
 
 // signs are what one question has shown of the nodes.

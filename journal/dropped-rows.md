@@ -8,7 +8,7 @@
 | Lines that the check did not read, since the table had them | The payment fails if the table has since dropped any line from that time. | Reading them all would make each payment page through the day's sales. |
 | Whether a fetched old line becomes a row | It does, with no event. | We first kept it only in memory. That needed a second source of rows in each search, and a device that had just been told that a link was paid no longer knew it. |
 | When an old request needs signal | When its own date, as well as its reference's, is older than the window. | We first went by the reference alone. That refused a new request from a till that had long had no signal. |
-| Another program's reference, which has no date | The check reads from a day before the request's own date. With none, it reads the whole history, which can take a busy shop minutes, unless the member says to pay anyway. | It used to stop at the window, which is the same mistake again. |
+| Another program's reference, which has no date | The check reads the whole history, which can take a busy shop minutes, unless the member says to pay anyway. | It used to stop at the window, which is the same mistake again. We then stopped a day before the request's own date, and [a reminder was paid again](bugs/4443-a-redated-invoice-is-paid-again.md). |
 | An open bill | It keeps its rows, which are few. | Storing its round and sums beside them would be a second account of the same facts. |
 | What counts towards the window | All but the rows that have been passed over, and refused receipts. The count has a key of its own, so the table's format is the same. | Whether a row is kept cannot be told from that row, since it depends on the rest of its bill. |
 

@@ -28,3 +28,15 @@ No member was asked in any of those runs. In the wallet, in Chromium, the median
 **What is left.** A device that hears nothing for 0.7 s has no signal, as far as it can tell. That includes a line whose round trip is over about 350 ms, and nodes so crowded that they shake no hands. Links wait 6 s. Ledgers under version 3 of the rules have no pledges, so two devices there can still pay in the same moment.
 
 The designs that lost were judged by reasoning. None was built.
+
+## No signal is a finding
+
+We had made signal the thing to prove, so every other way for a check to end still paid. A tester found three: [an interrupt, a pause](bugs/4440-ctrl-c-during-the-check-pays.md) and [dead connections](bugs/4441-dead-connections-taken-for-no-signal.md). Now `Client.Check` reports no signal only if it has listened to its end, with the program running, on new connections. Both that finding and a yes [last a minute](bugs/4444-a-paused-pay-outlives-its-pledge.md).
+
+| Question | Choice | What lost, by reasoning |
+|---|---|---|
+| A pause | The check is made again. | Counting only the time for which the program runs is not enough. Nodes hang up on a paused caller, and that looks like no network. |
+| Open connections | New ones are tried beside them, after a quarter of the wait. | Always connecting afresh costs each payment of `serve` five handshakes. Starting again leaves a slow line too little time, and so fails open. |
+| An old yes | It lapses by the clock. | Comparing request numbers works only under version 5 of the rules, and only with a pledge. |
+
+After a router had forgotten its connections, `serve` had its answer in about a second. The wallet cannot choose its connections, so a browser that keeps dead ones has no signal, as far as the wallet can tell.

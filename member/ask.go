@@ -52,7 +52,7 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 	}
 	began, patience := time.Now(), d.waits().Answer
 	var account *protocol.AccountView
-	signal, err := c.Check(d.paceOf(ctx), d.waits(), func(ctx context.Context, c *client.Client, now protocol.Outcome) (err error) {
+	noSignal, err := c.Check(d.paceOf(ctx), d.waits(), func(ctx context.Context, c *client.Client, now protocol.Outcome) (err error) {
 		d.read = now
 		d.found, err = a.fetchSpends(ctx, c, now.Height, patience, d.payableSince(), func(e protocol.Entry) bool {
 			return e.To == d.To && sales.FirstRef(e.Ref) == sales.FirstRef(d.Ref)
@@ -65,22 +65,23 @@ func (a Account) Ask(ctx context.Context, c *client.Client, d *Draft) (answered 
 		}
 		return err
 	})
-	d.signal, d.answered = d.signal || signal, err == nil
+	d.noSignal = noSignal && (d.noSignal || d.checked.IsZero()) // signal that is lost halfway is no leave to pay
+	d.answered, d.checked = err == nil, time.Now()
 	d.answered, d.waited = a.weigh(d) == nil && d.answered, d.waited+time.Since(began)
 	heard, _ := a.Device.LastHeard()
 	self, _ := client.DeviceIn(cmp.Or(account, heard.Account), a.Device.Identity().Device)
 	d.paced = self.Heavy
-	d.pledges = d.answered && (account == nil || a.othersPayIn(account)) && a.Device.Roster().Committee().Rules >= 4
+	d.pledges = d.answered && (account == nil || len(a.otherPayersIn(account)) > 0) && a.Device.Roster().Committee().Rules >= 4
 	return d.answered
 }
 
-// payableSince returns how far back a request may have been paid. Another program's reference may have no date. It then goes by the
-// request's own, less a day for that program's clock, or else by the whole history, unless the member will pay anyway.
+// payableSince returns how far back a request may have been paid. Another program's reference may have no date, and the request's own
+// date changes with each reminder. So it then goes by the whole history, unless the member will pay anyway.
 func (d Draft) payableSince() protocol.Time {
 	if since := sales.BilledSince(d.Ref); since != 0 || d.Anyway {
 		return protocol.Time(since * 1000)
 	}
-	return max(1, d.Made.Add(-protocol.PeriodOf(24*time.Hour)))
+	return 1
 }
 
 // weigh sets what the device knows of a draft's earlier payments. A link is meant to be paid
@@ -101,14 +102,16 @@ func (a Account) weigh(d *Draft) error {
 // A link reaches them all at once, so even a new one may have been paid.
 func (a Account) hasOtherPayers() bool {
 	heard, err := a.Device.LastHeard()
-	return err != nil || a.othersPayIn(heard.Account)
+	return err != nil || slices.ContainsFunc(a.otherPayersIn(heard.Account), func(d protocol.DeviceView) bool { return !d.Lost })
 }
 
-func (a Account) othersPayIn(account *protocol.AccountView) bool {
+// otherPayersIn includes the devices that are lost, since their pledges outlast them.
+func (a Account) otherPayersIn(account *protocol.AccountView) []protocol.DeviceView {
+	if account == nil {
+		return nil
+	}
 	self := a.Device.Identity().Device
-	return account != nil && slices.ContainsFunc(account.Devices, func(d protocol.DeviceView) bool {
-		return d.Device != self && !d.ReceiveOnly && !d.Lost
-	})
+	return slices.DeleteFunc(slices.Clone(account.Devices), func(d protocol.DeviceView) bool { return d.Device == self || d.ReceiveOnly })
 }
 
 // accountNow follows another read, whose height and connection it uses, so it takes one round trip. It returns nil if it fails, and the payment is then pledged.

@@ -32,7 +32,8 @@ type Draft struct {
 	Anyway bool
 
 	committee *client.Client   // that Ask was given
-	signal    bool             // Ask has found that the device has some
+	noSignal  bool             // Ask has found that the device has none
+	checked   time.Time        // when Ask ended, or the pledge was sent
 	answered  bool             // Ask has had the committee's word,
 	read      protocol.Outcome // as of this block
 	pledges   bool             // by that word, the payment needs a pledge
@@ -110,10 +111,10 @@ func (a Account) Pay(ctx context.Context, c *client.Client, name device.Name, d 
 	if d.Single && d.Note != "" {
 		_ = a.edit(func(t *sales.Table) { t.Ask(d.To, d.Ref, 0, d.Note) }) // no payment fails for want of its note
 	}
-	if c != nil && d.committee == nil {
-		a.Ask(ctx, c, &d)
-	}
 	wanted, p := cmp.Or(d.Wanted, ctx), pledger{Account: a, draft: &d} // ctx may limit only the fetch
+	if c != nil && d.committee == nil {
+		a.Ask(wanted, c, &d)
+	}
 	save := func() (err error) {
 		paid.Paid, err = p.save(wanted)
 		return err

@@ -13,7 +13,7 @@ import (
 // Two devices that ask at the same moment both hear that a request is unpaid. So if the account has another device
 // that can pay, each first pledges to pay it, and the ledger gives the request to one at a time.
 
-// The check fails closed. A payment goes ahead only on the committee's yes, with no signal at all, or if the member says to pay anyway.
+// The check fails closed. A payment goes ahead only on the committee's fresh yes, on a fresh finding that there is no signal, or if the member says to pay anyway.
 
 // mostReads bounds how often a payer reads a request's payments again. Each of the account's other devices may pay a part first.
 const mostReads = 6
@@ -33,17 +33,38 @@ type pledger struct {
 	tried bool             // it did not fit at first
 }
 
-// save pledges only for a payment that the device would make, and as late as it can.
+// save checks once more if the program was held up between its check and the payment.
 func (p *pledger) save(ctx context.Context) (device.Paid, error) {
-	d, fetched := p.draft, p.tried
+	fetched := p.tried
 	p.tried = true
+	paid, err := p.saveOnce(ctx, fetched)
+	if err != device.ErrCheckLapsed {
+		return paid, err
+	}
+	p.done = false
+	p.Ask(ctx, p.draft.committee, p.draft)
+	return p.saveOnce(ctx, fetched)
+}
+
+// pay saves the payment, unless what allows it has grown old.
+func (p *pledger) pay() (device.Paid, error) {
+	bill := p.draft.Bill
+	if bill.Single && !p.draft.Anyway {
+		bill.Checked = p.draft.checked
+	}
+	return p.Device.Pay(bill)
+}
+
+// saveOnce pledges only for a payment that the device would make, and as late as it can.
+func (p *pledger) saveOnce(ctx context.Context, fetched bool) (device.Paid, error) {
+	d := p.draft
 	for reads := 1; ; reads++ {
 		if d.Found = d.found; p.done || !d.Single {
-			return p.Device.Pay(d.Bill)
+			return p.pay()
 		}
 		askAgain := fetched && reads == 1 && !d.answered && d.committee != nil // the credit may have come over a line that Ask took for dead
 		if !askAgain && !d.pledges && d.doubt() == nil {
-			return p.Device.Pay(d.Bill)
+			return p.pay()
 		} else if paid, err := p.Device.Rehearse(d.Bill); err != device.ErrWouldPay {
 			return paid, err
 		}
@@ -74,7 +95,7 @@ func (d Draft) doubt() error {
 	switch {
 	case d.answered:
 		return nil
-	case d.signal:
+	case !d.checked.IsZero() && !d.noSignal:
 		return errUnchecked
 	case d.Dropped:
 		return errTooOld
@@ -98,7 +119,7 @@ func doubtOf(verdict protocol.Code) error {
 // pledge waits a while for a device that holds the request, since that will usually have paid in a moment, and for a budget to be regained.
 func (p *pledger) pledge(ctx context.Context) (verdict protocol.Code) {
 	d, began := p.draft, time.Now()
-	defer func() { d.waited += time.Since(began) }()
+	defer func() { d.waited, d.checked = d.waited+time.Since(began), began }()
 	pledge, err := p.Device.Pledge(d.Bill, d.Most, d.read)
 	if err != nil {
 		return protocol.Unavailable

@@ -247,9 +247,7 @@ func (p *payer) save(d *device.Device, name device.Name, draft func() (member.Dr
 		return device.Paid{}, err
 	}
 	var saved member.Paid
-	if p.fetch {
-		bill.Wanted = p.cmd.Context() // the session's own context is cancelled by its timeout too
-	}
+	bill.Wanted = p.cmd.Context() // the session's own context is cancelled by its timeout too
 	own := member.Account{Device: d}
 	err = p.withCredit(d, bill.Amount, func(s *session) (fetched bool, err error) {
 		if saved, err = own.Pay(s.ctx, s.Client, name, bill); err == nil && saved.Fetched && !(bill.Afar && p.answered) {
