@@ -49,6 +49,8 @@ type advice struct {
 	At      place
 	Through uint64
 	Keep    ceiling
+	// Crossed is the last request of the parcels that were packed before the advice came, if they can renew what it cuts.
+	Crossed uint64
 }
 
 // ceiling returns the ceiling of the grant, for a log whose spends add up to used.
@@ -113,6 +115,15 @@ func (s *state) followAdvice() {
 	}
 }
 
+// overtakeParcels has a new parcel give back what earlier ones will have renewed by the time that it arrives. A release that
+// is only about the answered requests would do nothing then. Other offers need not, since their answers come at once.
+func (s *state) overtakeParcels() {
+	a := s.grounds.Advice
+	if s.Life == inUse && s.Released < a.Crossed && s.grounds.Answer.Granted <= a.Through && s.unreleased() > 0 {
+		s.giveBack(s.LastRequest, s.ceiling())
+	}
+}
+
 // advise takes in advice, unless the device has newer, and tells the member what that costs.
 func (s *state) advise(a advice, why protocol.Code) {
 	before := s.ceiling()
@@ -130,6 +141,13 @@ type question struct {
 	Dispatch // of one offer, it has only the numbers
 	carried  bool
 	fetch    protocol.Amount
+	raises   bool // the ledger surely had less than the fetch set aside, so it can meet that only from free credit
+}
+
+// isBeyondEscrow reports whether a request fetches more than the ledger can have set aside, once it has taken the release that
+// goes with it. The device cannot tell while an earlier request is neither answered nor given up.
+func (s *state) isBeyondEscrow(r protocol.Request) bool {
+	return r.Number == max(s.grounds.Answer.Request, s.Released)+1 && r.Fetch > s.Grant.left(s.log.end)
 }
 
 // take takes in what an answer of any age says of the grant. The log has the answer's tip, or has dropped it.
@@ -147,10 +165,14 @@ func (d *Device) take(f *protocol.Confirmation, q question) {
 	}
 	d.date(f, q)
 	if keep, why, given := adviceIn(f, q, d.roster.Until(f.Outcome.Epoch).Committee().Rules); given && s.Tip >= d.log.base.Seq {
+		a := advice{At: placeOf(f), Through: s.Granted, Keep: keep}
 		if keep != noGrant && keep != unlimited {
-			keep += d.log.at(s.Tip).Used
+			a.Keep += d.log.at(s.Tip).Used
+			if renewed := s.Granted == s.Request; renewed && d.Released < s.Granted && s.Granted < d.parcel {
+				a.Crossed = d.parcel
+			}
 		}
-		d.advise(advice{placeOf(f), s.Granted, keep}, why)
+		d.advise(a, why)
 	} else {
 		d.decide()
 	}
@@ -181,7 +203,7 @@ func adviceIn(f *protocol.Confirmation, q question, rules int) (keep protocol.Am
 		return s.Keep, why, true
 	case q.fetch > s.Allowance: // A payment that cannot be made moves no credit.
 		return 0, why, false
-	case q.fetch == s.Allowance, q.fetch > 0 && verdict == protocol.OK && rules >= 5: // A fetch keeps what it wins, if that is surely within the limit.
+	case q.fetch > 0 && verdict == protocol.OK && (q.raises || rules >= 5): // A fetch keeps what it wins, if that is surely within the limit.
 		return unlimited, why, true
 	}
 	return s.Keep, why, rules >= 5 || !q.Outdated(s)
@@ -209,7 +231,7 @@ func (d *Device) Obey(b Bound) error {
 			return nil
 		}
 		afterAnswers := place{Epoch: b.Epoch, Height: b.Height, Request: math.MaxUint64}
-		a := advice{afterAnswers, cmp.Or(b.Through, d.grounds.Answer.Granted), unlimited}
+		a := advice{At: afterAnswers, Through: cmp.Or(b.Through, d.grounds.Answer.Granted), Keep: unlimited}
 		if b.Most < protocol.MaxAmount { // A parcel that is still away may have won the grant that was read.
 			a.Through, a.Keep = cmp.Or(b.Through, d.LastRequest), d.log.at(b.Tip).Used+b.Most
 		}
@@ -239,7 +261,7 @@ func (d *Device) date(f *protocol.Confirmation, q question) {
 		g.Watch, g.Lifetime, g.Ended = stopwatch{Wall: d.Clock.Wall, Time: d.Clock.Wall}, s.Lifetime, true
 	case s.Granted == d.grounds.Dated:
 		g.Watch.redate(f)
-		g.WonBy = max(g.WonBy, s.Expires.Add(-s.Lifetime))
+		g.WonBy = max(g.WonBy, f.WonBy())
 	}
 	g.Ended = g.Ended || s.Granted >= d.grounds.Dated && s.Lifetime >= g.Lifetime && f.Outcome.Time >= s.Expires
 }
