@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -62,11 +63,14 @@ const (
 	frozenMill
 )
 
+// checkOption is what a request has gained since release 4.0.0, as JSON writes it. The rest must be the same.
+var checkOption = regexp.MustCompile(`\?check=[0-9a-f]{6}\\u0026`)
+
 // wantAllOf checks that a value's JSON has all that a release said. It may have more keys, but no longer lists.
 func wantAllOf(t *testing.T, said, value any) {
 	t.Helper()
 	var got any
-	require.NoError(t, json.Unmarshal(fixture.Must(json.Marshal(value)), &got))
+	require.NoError(t, json.Unmarshal(checkOption.ReplaceAll(fixture.Must(json.Marshal(value)), []byte("?")), &got))
 	require.Equal(t, said, withKeysOf(said, got))
 }
 
