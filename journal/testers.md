@@ -113,6 +113,34 @@ The load was 50 to 370.
 - Two tabs that scan the two halves of a bill within 20 ms each show their own half as good, and the bill as paid. Each receipt counts once.
 - After an accepted loss, a `device retire` that ends with `ahead` can pay a payment that had bounced, and still print that it was not paid. A `sync` takes that back ([899](bugs/899-retiring-said-that-a-paid-sale-never-arrived.md)).
 
+## At e5629717, and of the fixes for version 5
+
+Three testers took the released build, for about an hour each. Each group of fixes then went to a tester who had written none of it. The machine's load was 50 to 550.
+
+| What was tested | Finds | From a fix | The worst | What came of them |
+|---|---|---|---|---|
+| The core, at e5629717 | 2 | 0 | An accepted loss gave up a confirmed payment, with four intact archives | 4330 and 4331 |
+| The operator's tools, at e5629717 | 3, and the core's second again | 0 | A mirror with a lost handover never stopped | 4300, 4301 and 4332 |
+| The clients, at e5629717 | 6 | 0 | A request that was cut short was paid beside its bill | 4310 to 4315 |
+| The rule for grants | 5 | 4 | Under version 4, a fetch undid a lowered limit | 4400 to 4404; one is fixed only under version 5 |
+| The check before paying | 5 | 1 | Ctrl-C during the check paid a request that was already paid | 4440 to 4444 |
+| Secrets, lists and exports | 7 | 4 | A dismissed clerk or a removed steward could still take an account | 4253 and 4420 to 4426, of which the last is open; a released till's 12 receipts a parcel stay, as a cost of 4135 |
+| Catching up, and the operator's tools | 2 | 1 | One index that was being built blocked the removal of a steward | 4252, and the rest of 4241 |
+| Requests, mirrors and accepted losses | 5 | 2 | With two liars and three lost disks, a loss was never recorded | 4254, 4255 and 4460 to 4463 |
+
+That is 35 finds, of which 12 came from a fix. Every tester of a fix found something. Twelve of their 24 finds were older ways round the new rule, which the fix had missed.
+Of the second fixes, only those for grants have had a tester.
+
+Their leads, which nobody has run:
+
+- A liar that names no block before a handover, and one that shows a new mirror a lost handover.
+- A node that is catching up sheds callers beyond 200 a second, so a crowd may make `status` call it unreachable. A peer's second address outlives a move that was refused.
+- A proposal that is left waiting after its key file was renewed may open a second account.
+- With fewer than three nodes upgraded, `levy set --now` and a clerk's import with old numbers fail with `newer_version`.
+- Once, a plain sync after two minutes did not free a pledge. Five later runs did. With one or two nodes in reach, a payment at a counter waits 6 s.
+- The wallet's check when it is interrupted or its connections are dead; paying after an accepted loss; and an old standing order whose note looks like a request's reference.
+- The notes `till-2-November2026` and `float @till2` have the form of a request's reference, so a till still says `wrong_till`.
+
 ## Not yet tried
 
 - `backup` exits with 0 over a damaged older file, and never mends it; `audit` finds it. One audit failed on an archive file that had been deleted 25 s before, perhaps since the scrub had not reached it. An idle device could not sync in two runs, perhaps since every node that it knew had gone.
