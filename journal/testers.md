@@ -126,9 +126,9 @@ Three testers took the released build, for about an hour each. Each group of fix
 | The check before paying | 5 | 1 | Ctrl-C during the check paid a request that was already paid | 4440 to 4444 |
 | Secrets, lists and exports | 7 | 4 | A dismissed clerk or a removed steward could still take an account | 4253 and 4420 to 4426, of which the last is open; a released till's 12 receipts a parcel stay, as a cost of 4135 |
 | Catching up, and the operator's tools | 2 | 1 | One index that was being built blocked the removal of a steward | 4252, and the rest of 4241 |
-| Requests, mirrors and accepted losses | 5 | 2 | With two liars and three lost disks, a loss was never recorded | 4254, 4255 and 4460 to 4463 |
+| Requests, mirrors and accepted losses | 6 | 3 | With two liars and three lost disks, a loss was never recorded | 4254, 4255 and 4460 to 4463 |
 
-That is 35 finds, of which 12 came from a fix. Every tester of a fix found something. Twelve of their 24 finds were older ways round the new rule, which the fix had missed.
+That is 36 finds, of which 13 came from a fix. Every tester of a fix found something. Twelve of their 25 finds were older ways round the new rule, which the fix had missed.
 Of the second fixes, only those for grants have had a tester.
 
 Their leads, which nobody has run:
