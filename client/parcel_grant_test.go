@@ -183,3 +183,21 @@ func TestAFetchOfJustTheEscrowDoesNotUndoALoweredLimit(t *testing.T) {
 		require.EqualValues(t, 50, n.Account(m.account()).Escrow)
 	})
 }
+
+func TestAPayerWhoHasJustSyncedIsWithinTermsAfterTheLifetimeIsShortened(t *testing.T) {
+	underEachRules(t, func(t *testing.T, newNetwork func() *network) {
+		n := newNetwork()
+		payer, shop := n.villager(1000), n.villager(0)
+		n.Amend(func(b *protocol.Bylaws) { b.GrantLifetime = protocol.PeriodOf(3 * aDay) })
+		for range 2 {
+			n.Pass(time.Hour)
+			payer.sync()
+			_, err := payer.Pay(device.Bill{To: shop.account(), Amount: 20, Terms: device.Terms{Most: 5}})
+			require.NoError(t, err)
+		}
+		n.Pass(13 * aDay)
+		require.False(t, payer.stands().Expired)
+		n.Pass(aDay)
+		require.True(t, payer.stands().Expired)
+	})
+}

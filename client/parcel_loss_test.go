@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,4 +31,29 @@ func TestADeviceGoesOnAfterTheReplyToAParcelFromBeforeALoss(t *testing.T) {
 		require.NoError(t, phone.refresh())
 		require.EqualValues(t, map[bool]int{false: 7, true: 17}[lostSpend], shop.balance())
 	}
+}
+
+// The device has dropped entries that the reply lacks. Their payee may have handed them in again since, so the reply proves nothing.
+func TestALateReplyDoesNotStrandADevice(t *testing.T) {
+	w := newBackedUp(t)
+	phone, shop := w.open(1000), w.open(0)
+	light := w.config()
+	light.Light = true // so that it need not record a payment before it drops it
+	phone.Device = fixture.Must(device.Open(phone.memory.Clone(), light))
+	w.taken.Store(true)
+	parcel := fixture.Must(Pack(phone.Device, ""))
+	for range 4 {
+		for range 110 {
+			fixture.Must(phone.Pay(device.Bill{To: shop.number(), Amount: 1}))
+		}
+		require.NoError(t, phone.refresh())
+		w.live.Pass(2 * time.Minute)
+	}
+	w.acceptLoss()
+	n := newNetwork(t)
+	n.Committee = w.live
+	_, err := Open(phone.Device, n.carry(parcel)[0])
+	require.ErrorIs(t, err, device.ErrOvertaken)
+	_, err = phone.Pay(device.Bill{To: shop.number(), Amount: 1})
+	require.NoError(t, err)
 }

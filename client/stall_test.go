@@ -52,7 +52,10 @@ func TestARequestShowsOnlyTheNameThatTheCommitteeAttestsForItsAccount(t *testing
 	card := fixture.Must(base64.RawURLEncoding.DecodeString(text))
 	for i := range card {
 		card[i] ^= 1
-		require.Empty(t, nameIn(bare+"&name="+base64.RawURLEncoding.EncodeToString(card)), "byte %d", i)
+		changed := bare + "&name=" + base64.RawURLEncoding.EncodeToString(card)
+		require.Empty(t, nameIn(changed+"&more=1"), "byte %d", i)
+		name, _ := payer.PayeeName(changed) // One that ends in a broken card is refused as cut short.
+		require.Empty(t, name, "byte %d", i)
 		card[i] ^= 1
 	}
 }

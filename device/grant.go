@@ -255,6 +255,8 @@ func (d *Device) date(f *protocol.Confirmation, q question) {
 		// An answer that has just been asked for is the better measure, if the clock has been set.
 		if s.Lifetime-w.shows() >= d.timeLeft() || g.Lifetime == 0 || !asked.carried && s.Lifetime >= g.Lifetime {
 			g.Watch, g.WonBy, g.Lifetime, g.Ended = w, wonBy, s.Lifetime, false
+		} else if s.Lifetime < g.Lifetime && w.shows() < g.Watch.shows() { // It keeps its end, and is as young as its renewal.
+			g.Watch, g.WonBy, g.Lifetime = w, wonBy, d.timeLeft()+w.shows()
 		}
 		d.grounds.Dated = max(d.grounds.Dated, from)
 	case g.Lifetime == 0: // It cannot tell how old its only grant is.

@@ -639,3 +639,16 @@ Every doctoring that applied was caught. The fix of [bug 3232](bugs/3232-one-pay
 
 On c4293c5a, with seed 4100977, `business`, `orders`, `losses`, `tills` and the upgrade from 3.0.0 held. The upgrade's first try did not start, since the old release had not been built. The other parts were not run on that commit.
 No outside check covers pledges yet.
+
+## The first checks of version 5
+
+These ran while the fixes were still landing, three parts at a time, at a load of 150 to 550.
+
+| Seed | Parts | Result |
+|---|---|---|
+| 5400702 | `rebuilt` | It held. |
+| 5400703 | `orders` | The checker did not know an export's new words for a refund. It was mended, and the same seed then held. |
+| 5400703 | `business`, `tills`, `disputes`, `losses`, and the upgrade from 4.0.0 | They held. |
+| 5400703 | `mirror` | Every promise held, but a new doctoring was missed, since its check does not apply after a loss. It is now tried only where it applies, as those beside it are. |
+
+On e5629717, `mirror_and_backups_7` held with seed 41, so it does not catch [4240](bugs/4240-the-mirror-crashes-in-a-recovery.md).

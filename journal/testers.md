@@ -127,9 +127,10 @@ Three testers took the released build, for about an hour each. Each group of fix
 | Secrets, lists and exports | 7 | 4 | A dismissed clerk or a removed steward could still take an account | 4253 and 4420 to 4426, of which the last is open; a released till's 12 receipts a parcel stay, as a cost of 4135 |
 | Catching up, and the operator's tools | 2 | 1 | One index that was being built blocked the removal of a steward | 4252, and the rest of 4241 |
 | Requests, mirrors and accepted losses | 6 | 3 | With two liars and three lost disks, a loss was never recorded | 4254, 4255 and 4460 to 4463 |
+| The second fixes for grants | 3 | 3 | A late reply stranded a device for good | 4256, 4257, and 4258, which is open |
 
-That is 36 finds, of which 13 came from a fix. Every tester of a fix found something. Twelve of their 25 finds were older ways round the new rule, which the fix had missed.
-Of the second fixes, only those for grants have had a tester.
+That is 39 finds, of which 16 came from a fix. Every tester of a fix found something. Twelve of their 28 finds were older ways round the new rule, which the fix had missed.
+Of the second fixes, only those for grants have had a tester, and the third have had none.
 
 Their leads, which nobody has run:
 
