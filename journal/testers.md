@@ -127,13 +127,14 @@ Three testers took the released build, for about an hour each. Each group of fix
 | Secrets, lists and exports | 7 | 4 | A dismissed clerk or a removed steward could still take an account | 4253 and 4420 to 4426, of which the last is open; a released till's 12 receipts a parcel stay, as a cost of 4135 |
 | Catching up, and the operator's tools | 2 | 1 | One index that was being built blocked the removal of a steward | 4252, and the rest of 4241 |
 | Requests, mirrors and accepted losses | 6 | 3 | With two liars and three lost disks, a loss was never recorded | 4254, 4255 and 4460 to 4463 |
-| The second fixes for grants | 3 | 3 | A late reply stranded a device for good | 4256, 4257, and 4258, which is open |
+| The second fixes for grants | 4 | 4 | A late reply stranded a device for good | 4256, 4257 for two of them, and 4258, which is open |
 
-That is 39 finds, of which 16 came from a fix. Every tester of a fix found something. Twelve of their 28 finds were older ways round the new rule, which the fix had missed.
+That is 40 finds, of which 17 came from a fix. Every tester of a fix found something. Twelve of their 29 finds were older ways round the new rule, which the fix had missed.
 Of the second fixes, only those for grants have had a tester, and the third have had none.
 
 Their leads, which nobody has run:
 
+- The outside check `right_expiry` allows a kept expiry under any rules, and never demands it, so it would miss 4402. `checkCreditIsFreed` never reads the ledger's escrow.
 - A liar that names no block before a handover, and one that shows a new mirror a lost handover.
 - A node that is catching up sheds callers beyond 200 a second, so a crowd may make `status` call it unreachable. A peer's second address outlives a move that was refused.
 - A proposal that is left waiting after its key file was renewed may open a second account.
