@@ -650,6 +650,9 @@ These ran while the fixes were still landing, three parts at a time, at a load o
 | 5400703 | `orders` | The checker did not know an export's new words for a refund. It was mended, and the same seed then held. |
 | 5400703 | `business`, `tills`, `disputes`, `losses`, and the upgrade from 4.0.0 | They held. |
 | 5400703 | `mirror` | Every promise held, but a new doctoring was missed, since its check does not apply after a loss. It is now tried only where it applies, as those beside it are. |
+| 5400703 | `mirror` again, with both its disasters, and `rebuilt` | They held. |
 | 5400703 | `parcels` | **It failed to finish.** Three stories held, and `crowd` gave up waiting for every node to refuse 200 replays: each had answered about 8,500, and refused 0 to 631. The load was near 400. By itself, at a load of 150, that story held with the same seed, and half of its replays were refused. So starved callers are the likely cause, but that is not proved. |
 
 On e5629717, `mirror_and_backups_7` held with seed 41, so it does not catch [4240](bugs/4240-the-mirror-crashes-in-a-recovery.md).
+The long parts `faults`, `crowds` and `snapshots`, and the upgrades from the first three releases, were not run. A run of the protocol's check for 70 s held. No part ran after the fixes of 4256 and 4257, and only `mirror`, `rebuilt` and `parcels` after those of 4254, 4400 to 4404, and 4420 to 4463.
+At a load of 400, `TestLong_EachBrowsersRowsKeepTheContract` and `TestLong_TheLongestNamesAndNotesFitEveryScreenOfASale` timed out once, the second because the page could not fetch a module. At a load of 20 they passed, in a seventh of the time or less.
