@@ -656,3 +656,5 @@ These ran while the fixes were still landing, three parts at a time, at a load o
 On e5629717, `mirror_and_backups_7` held with seed 41, so it does not catch [4240](bugs/4240-the-mirror-crashes-in-a-recovery.md).
 The long parts `faults`, `crowds` and `snapshots`, and the upgrades from the first three releases, were not run. A run of the protocol's check for 70 s held. No part ran after the fixes of 4256 and 4257, and only `mirror`, `rebuilt` and `parcels` after those of 4254, 4400 to 4404, and 4420 to 4463.
 At a load of 400, `TestLong_EachBrowsersRowsKeepTheContract` and `TestLong_TheLongestNamesAndNotesFitEveryScreenOfASale` timed out once, the second because the page could not fetch a module. At a load of 20 they passed, in a seventh of the time or less.
+
+`TestLong_ASoakKeepsEveryPromise` failed once in CI, with `credit_kept`. An answer told a device to keep 14.56 after entry 12, and it had paid 1.80 since, so it kept 12.76. The lab's checker took off such payments when a sync ended, but not when one was cut off, since devices used to count advice from the moment that it came. It now takes them off in both cases. Nobody else has read that change.

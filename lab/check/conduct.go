@@ -213,8 +213,8 @@ func (c *conduct) answered(e record.Event) bool {
 	c.ceilings[e.Request] = c.ceilingFor(e, most)
 	c.answers = append(c.answers, e)
 	if e.Advice > 0 {
-		// The device may obey the advice to give credit back, even if the action is then cut off.
-		c.floor.amount = min(c.floor.amount, e.Amount-e.Advice)
+		// The device may obey the advice to give credit back, even if the action is then cut off. As in done, it counts from the answer's tip.
+		c.floor.amount = min(c.floor.amount, e.Amount-e.Advice-(c.spent-at.spent))
 	}
 	return true
 }
