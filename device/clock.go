@@ -196,7 +196,7 @@ func (d *Device) timeGrant(asked question, f *protocol.Confirmation) (stopwatch,
 	}
 	w.follow(asked.At, d.Clock.Wall, lifetime)
 	// If it seems older than the grant that it renews, the clock was set since the request, so the answer dates it.
-	if !asked.carried && d.Grant.Request != 0 && w.Elapsed >= d.lifetime() && !d.expired() {
+	if renews := f.Result.Standing.Granted > d.grounds.Dated; renews && !asked.carried && d.Grant.Request != 0 && w.Elapsed >= d.lifetime() && !d.expired() {
 		w = stopwatch{Wall: d.Clock.Wall, Time: w.Time}
 	}
 	w.Sure, w.Exact = d.Clock.Up.after(asked.Up)

@@ -8,6 +8,6 @@ Found by: a tester of the fix of 4101, which caused it.
 
 **Cause.** The fix of 4101 kept the earlier grant's end by keeping its stopwatch, and the terms read that stopwatch as the time since the last sync.
 
-**Fix.** The grant takes its renewal's stopwatch, with a lifetime that keeps its end.
+**Fix.** The grant takes its renewal's stopwatch, with a lifetime that keeps its end. That first let a late answer about the earlier grant look as if the clock had been set, so that the grant counted afresh and outlasted its expiry. Seed 372 of `TestLong_AGrantFollowsFromTheNewestAnswerOnManySeeds` found it. Only the answer to a newer request can now show that.
 
 **Test.** `TestAPayerWhoHasJustSyncedIsWithinTermsAfterTheLifetimeIsShortened`, in `client`. The case after a loss has only the tester's script, which now passes.
